@@ -9,6 +9,7 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -20,12 +21,15 @@ import io.schemafence.agent.fill.NodeReplicaFillService;
 import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.agent.restore.NodeRestoreService;
 import io.schemafence.agent.restore.NodeStaging;
+import io.schemafence.agent.restore.peer.PeerChannels;
+import io.schemafence.agent.restore.peer.PeerListener;
 import io.schemafence.agent.schema.NodeSchemaService;
 import io.schemafence.agent.upload.DigestWarmUp;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.repository.Repository;
 import io.schemafence.store.ObjectStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -125,10 +129,24 @@ public final class Agent implements AutoCloseable {
                 settings.pluginSocket().isPresent()
                         ? Optional::empty
                         : startAttacher(settings, pluginSocket)::getProblem,
-                tls::getCertificateExpiry);
+                state -> state.setAgentCertificateExpiryMillis(
+                                tls.getCertificateExpiry().toEpochMilli())
+                        .setPeerPort(settings.broadcastPeerPort()));
         resources.register(backupService::close);
+        PeerListener peerListener = resources.register(new PeerListener(service -> openPort(
+                settings,
+                settings.peerPort(),
+                plugin,
+                tls.createPeerServerCredentials(),
+                List.of(prioritizeCalls(service, priority)))));
         NodeStaging staging = new NodeStaging(
-                store, plugin, backupService.getGovernor(), getHomeDirectory(), Path.of(pluginSocket + ".d"));
+                store,
+                plugin,
+                backupService.getGovernor(),
+                peerListener,
+                resources.register(new PeerChannels(tls.createChannelCredentials())),
+                getHomeDirectory(),
+                Path.of(pluginSocket + ".d"));
         resources.register(staging);
         backupService
                 .getBackgroundTasks()
@@ -140,16 +158,7 @@ public final class Agent implements AutoCloseable {
                 new NodeSchemaService(plugin),
                 new NodeCatalogMarkService(settings.stateDirectory().resolve("catalog")),
                 new NodeReplicaFillService(plugin, staging::listPolledRestoreIds));
-        Server server = startServer(
-                new InetSocketAddress(settings.listenAddress().orElse(null), settings.port()), tls, services);
-        resources.register(server::shutdownNow);
-        if (settings.listenAddress().isPresent()) {
-            BroadcastListener listener = BroadcastListener.start(
-                    plugin,
-                    settings.listenAddress().get(),
-                    address -> startServer(new InetSocketAddress(address, settings.port()), tls, services));
-            resources.register(listener::close);
-        }
+        resources.register(openPort(settings, settings.port(), plugin, tls.createServerCredentials(), services));
         backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
     }
 
@@ -164,8 +173,30 @@ public final class Agent implements AutoCloseable {
         });
     }
 
-    private static Server startServer(InetSocketAddress address, MutualTls tls, List<BindableService> services) {
-        Server server = NettyServerBuilder.forAddress(address, tls.createServerCredentials())
+    /** Serves {@code services} on the listen address, and on the node's broadcast address, until the result is closed. */
+    private static Closeable openPort(
+            AgentSettings settings,
+            int port,
+            PluginClient plugin,
+            ServerCredentials credentials,
+            List<BindableService> services) {
+        Closer servers = Closer.create();
+        Server server =
+                startServer(new InetSocketAddress(settings.listenAddress().orElse(null), port), credentials, services);
+        servers.register(server::shutdownNow);
+        if (settings.listenAddress().isPresent()) {
+            BroadcastListener listener = BroadcastListener.start(
+                    plugin,
+                    settings.listenAddress().get(),
+                    address -> startServer(new InetSocketAddress(address, port), credentials, services));
+            servers.register(listener::close);
+        }
+        return servers;
+    }
+
+    private static Server startServer(
+            InetSocketAddress address, ServerCredentials credentials, List<BindableService> services) {
+        Server server = NettyServerBuilder.forAddress(address, credentials)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)

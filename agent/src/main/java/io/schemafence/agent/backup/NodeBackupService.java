@@ -61,7 +61,6 @@ import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -91,7 +90,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
 
     private final PluginClient plugin;
     private final Supplier<Optional<String>> attachProblem;
-    private final Supplier<Instant> certificateExpiry;
+    private final UnaryOperator<NodeState.Builder> agentFields;
     private final RateGovernor governor;
     private final CpuPriority priority;
     private final ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("backup-%d"));
@@ -114,8 +113,8 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
             boolean adaptiveRate,
             CpuPriority priority,
             Supplier<Optional<String>> attachProblem,
-            Supplier<Instant> certificateExpiry) {
-        this.certificateExpiry = certificateExpiry;
+            UnaryOperator<NodeState.Builder> agentFields) {
+        this.agentFields = agentFields;
         this.attachProblem = attachProblem;
         this.plugin = plugin;
         this.priority = priority;
@@ -204,11 +203,11 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
     }
 
     private NodeState.Builder addAgentState(NodeState pluginState) {
-        return pluginState.toBuilder()
+        return agentFields
+                .apply(pluginState.toBuilder())
                 .setAgentVersion(Strings.nullToEmpty(getClass().getPackage().getImplementationVersion()))
                 .setAgentProtocolVersion(RestoreProtocol.VERSION)
                 .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
-                .setAgentCertificateExpiryMillis(certificateExpiry.get().toEpochMilli())
                 .setAuditOverdueMillis(auditPasses.getOverdueTime().toMillis())
                 .addAllAgentTasks(backgroundTasks.listStates())
                 .setCatchingUp(continuousBackup.isCatchingUp());

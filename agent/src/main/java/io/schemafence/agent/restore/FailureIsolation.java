@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import com.google.common.base.Throwables;
 import io.schemafence.agent.backup.CallErrors;
+import io.schemafence.agent.restore.plan.UnbuildableTableException;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.agent.restore.worker.WorkerExitException;
 import io.schemafence.protocol.error.AgentException;
@@ -22,6 +23,7 @@ record FailureIsolation(boolean includesStaging, int failedAttemptCount) {
         return (kind.isPermanent() || (!kind.isOutage() && failedAttemptCount >= MAX_RETRY_COUNT))
                 && Throwables.getCausalChain(failure).stream()
                         .anyMatch(cause -> cause instanceof UnreadableReplicaException
+                                || cause instanceof UnbuildableTableException
                                 || cause instanceof PluginException
                                 || cause instanceof WorkerExitException);
     }

@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceNodes;
@@ -45,11 +46,16 @@ record NodePlan(SourceNodes sources, List<PlannedTable> tables, StagingTarget ta
                 .filter(id -> !id.isEmpty())
                 .map(HostId::fromBytes);
         List<PlannedTable> tables = new ArrayList<>();
+        List<ImmutableRangeSet<Long>> assignedRanges = plan.getAssignedRangesList().stream()
+                .map(ranges -> TokenRanges.toRangeSet(ranges.getRangesList()))
+                .toList();
+        List<List<TargetDisk>> assignedDisks = Streams.zip(
+                        assignedRanges.stream(), target.getDiskLayoutsList().stream(), TargetDisk::divideRanges)
+                .toList();
         for (KeyspaceStagingPlan keyspace : plan.getKeyspacesList()) {
             int index = keyspace.getAssignedRangesIndex();
-            ImmutableRangeSet<Long> targetRanges =
-                    TokenRanges.toRangeSet(plan.getAssignedRanges(index).getRangesList());
-            List<TargetDisk> disks = TargetDisk.divideRanges(targetRanges, target.getDiskLayouts(index));
+            ImmutableRangeSet<Long> targetRanges = assignedRanges.get(index);
+            List<TargetDisk> disks = assignedDisks.get(index);
             Map<HostId, ImmutableRangeSet<Long>> replicas =
                     sources.findReplicas(keyspace.getSourceKeyspace(), targetRanges, onlySource);
             if (onlySource.isPresent()

@@ -7,6 +7,8 @@ import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.DescribeSourceRequest;
+import io.schemafence.protocol.agent.CheckPeersRequest;
+import io.schemafence.protocol.agent.CheckPeersResponse;
 import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.FreeSpace;
 import io.schemafence.protocol.agent.FreeSpaceRequest;
@@ -44,6 +46,11 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     @Override
     public void measureFreeSpace(FreeSpaceRequest request, StreamObserver<FreeSpace> observer) {
         answerUntilCancelled(observer, () -> staging.measureFreeSpace(request));
+    }
+
+    @Override
+    public void checkPeers(CheckPeersRequest request, StreamObserver<CheckPeersResponse> observer) {
+        CallErrors.answerCall(observer, () -> staging.checkPeers(request));
     }
 
     @Override

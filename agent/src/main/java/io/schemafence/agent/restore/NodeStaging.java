@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.estimate.DiskCapacity;
 import io.schemafence.agent.restore.estimate.SourceDescriber;
@@ -10,6 +11,12 @@ import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
 import io.schemafence.protocol.agent.FreeSpace;
 import io.schemafence.protocol.agent.FreeSpaceRequest;
+import io.schemafence.agent.restore.peer.PeerChannels;
+import io.schemafence.agent.restore.peer.PeerListener;
+import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.agent.restore.worker.WorkerCommand;
+import io.schemafence.protocol.agent.CheckPeersRequest;
+import io.schemafence.protocol.agent.CheckPeersResponse;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.SizeRatios;
 import io.schemafence.protocol.agent.SourceDescription;
@@ -28,6 +35,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
@@ -53,14 +62,18 @@ public final class NodeStaging implements Closeable {
     private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(1);
 
+    /** How long the peer port stays open after a manager has asked for a check of it. */
+    private static final Duration PEER_CHECK_DURATION = Duration.ofMinutes(1);
+
     private final StagingClient plugin;
     private final RateGovernor governor;
     private final StagingResources resources;
-    private final DiskReservations reservations = new DiskReservations();
+    private final RestoreServices services;
     private final ExecutorService manifestReaders =
             StagingPipeline.createThreadPool("restore-manifest", MANIFEST_THREAD_COUNT);
 
     private final Map<RestoreId, RestoreJob> jobs = new ConcurrentHashMap<>();
+    private final Map<RestoreId, SourceReader> readers = new HashMap<>();
 
     /** By restore ID, the time since the last call, or since its directory was first seen. */
     private final Map<String, Stopwatch> idleTimes = new ConcurrentHashMap<>();
@@ -75,6 +88,8 @@ public final class NodeStaging implements Closeable {
             ObjectStore store,
             PluginClient pluginClient,
             RateGovernor governor,
+            PeerListener listener,
+            PeerChannels channels,
             Path homeDirectory,
             Path workerDirectory) {
         StagingClient client = new StagingClient(pluginClient);
@@ -88,6 +103,15 @@ public final class NodeStaging implements Closeable {
         SstableWorker worker =
                 new SstableWorker(workerDirectory, () -> WorkerCommand.forNode(homeDirectory, client.describeNode()));
         resources = new StagingResources(store, worker, governor.getThrottle());
+        services = new RestoreServices(
+                client,
+                resources,
+                governor,
+                new DiskReservations(),
+                manifestReaders,
+                listener,
+                channels,
+                new Semaphore(BatchReducer.PREFETCH_BYTES, true));
     }
 
     SourceDescription describeSource(StagingPlan request) throws IOException {
@@ -155,15 +179,22 @@ public final class NodeStaging implements Closeable {
                     request.getIsolateTableFailures(),
                     findJob(restoreId).map(RestoreJob::getFailedAttemptCount).orElse(0));
             stopJob(restoreId);
+            NodePlan plan = resolvePlan(request);
+            if (request.getBatchesCount() > 0 && !readers.containsKey(restoreId)) {
+                plan.getDirectories().checkNotEnded(restoreId);
+                readers.put(restoreId, new SourceReader(restoreId, request, plan, services));
+            }
             jobs.put(
                     restoreId,
-                    new RestoreJob(
-                            restoreId,
-                            request.getAssignmentId(),
-                            resolvePlan(request),
-                            isolation,
-                            new RestoreJob.Services(plugin, resources, governor, reservations)));
+                    new RestoreJob(request, plan, isolation, services, Optional.ofNullable(readers.get(restoreId))));
         }
+    }
+
+    CheckPeersResponse checkPeers(CheckPeersRequest request) throws InterruptedException {
+        services.listener().leasePort(PEER_CHECK_DURATION);
+        return CheckPeersResponse.newBuilder()
+                .addAllUnreachableEndpoints(services.channels().findUnreachablePeers(request.getEndpointsList()))
+                .build();
     }
 
     /** Returns the restore's job, and notes that a manager still drives the restore. */
@@ -180,7 +211,7 @@ public final class NodeStaging implements Closeable {
     }
 
     synchronized void endRestore(RestoreId restoreId) throws IOException {
-        stopJob(restoreId);
+        stopRestore(restoreId);
         StagingDirectories.forTarget(plugin.describeNode()).endRestore(restoreId);
         idleTimes.remove(restoreId.value());
     }
@@ -189,8 +220,8 @@ public final class NodeStaging implements Closeable {
     @Override
     public synchronized void close() throws IOException {
 
-        for (RestoreJob job : jobs.values()) {
-            job.close();
+        for (RestoreId restoreId : listRunningRestores()) {
+            stopRestore(restoreId);
         }
         manifestReaders.shutdownNow();
         resources.getWorker().close();
@@ -200,6 +231,18 @@ public final class NodeStaging implements Closeable {
         // The worker starts while the manifests are read.
         resources.getWorker().launchProcess();
         return NodePlan.resolvePlan(request, resources.getStore(), plugin, manifestReaders);
+    }
+
+    private Set<RestoreId> listRunningRestores() {
+        return Sets.union(jobs.keySet(), readers.keySet()).immutableCopy();
+    }
+
+    private void stopRestore(RestoreId restoreId) throws IOException {
+        stopJob(restoreId);
+        SourceReader reader = readers.remove(restoreId);
+        if (reader != null) {
+            reader.close();
+        }
     }
 
     private void stopJob(RestoreId restoreId) throws IOException {
@@ -212,18 +255,20 @@ public final class NodeStaging implements Closeable {
     /** Deletes the files of ended and abandoned restores, and returns the delay after which to call this again. */
     public synchronized Duration cleanAbandonedRestores() {
         try {
-            for (RestoreId restoreId : jobs.keySet()) {
+            for (RestoreId restoreId : listRunningRestores()) {
                 if (isAbandoned(restoreId.value())) {
                     LOG.warn(
                             "No manager has asked for {} for {}; deleting its staged files",
                             restoreId,
                             ABANDONMENT_TIMEOUT);
-                    stopJob(restoreId);
+                    stopRestore(restoreId);
                 }
             }
-            Set<String> running = jobs.keySet().stream().map(RestoreId::value).collect(Collectors.toSet());
-            StagingDirectories.forTarget(plugin.describeNode())
-                    .deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
+            Set<String> running =
+                    listRunningRestores().stream().map(RestoreId::value).collect(Collectors.toSet());
+            StagingDirectories directories = StagingDirectories.forTarget(plugin.describeNode());
+            directories.deleteUnusedFragments(running);
+            directories.deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
         } catch (PluginException e) {
             LOG.debug("Cannot find the staging directories", e);
         } catch (IOException e) {

@@ -1,84 +1,92 @@
 package io.schemafence.agent.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.schemafence.agent.backup.CallErrors;
-import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.TableTracker.Release;
-import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
-import io.schemafence.agent.restore.plan.SkippedReplicas;
-import io.schemafence.agent.restore.plan.UnreadableReplicaException;
+import io.schemafence.agent.restore.plan.TableBatch;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.agent.TableMapping;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.PluginException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One attempt at one restore on this node. After a failure, a new job resumes from the staging area. Thread-safe. */
-final class RestoreJob implements SstableDestination, Closeable {
+final class RestoreJob implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreJob.class);
+
     private static final int IMPORT_THREAD_COUNT = 8;
 
     private final RestoreId restoreId;
     private final String assignmentId;
     private final NodePlan plan;
     private final FailureIsolation isolation;
-    private final Services services;
-    private final SkippedReplicas skippedReplicas;
-    private final Map<TableId, ImmutableRangeSet<Long>> assignedRanges = new HashMap<>();
+    private final RestoreServices services;
     private final StagingArea area;
-    private final StagingPipeline pipeline;
     private final TableTracker state;
-    /** Runs the imports, and the pipeline's planning on one more thread. */
-    private final ExecutorService executor = StagingPipeline.createThreadPool("restore", IMPORT_THREAD_COUNT + 1);
+    private final TableStager stager;
+    private final Optional<Shuffle> shuffle;
+    private final LongAdder downloadedBytes = new LongAdder();
+    private final ExecutorService imports = StagingPipeline.createThreadPool("restore-import", IMPORT_THREAD_COUNT);
+    private final ExecutorService staging = StagingPipeline.createThreadPool("restore", ReduceStage.BATCH_THREAD_COUNT);
 
-    /** What the jobs of a node share. */
-    record Services(
-            StagingClient plugin, StagingResources resources, RateGovernor governor, DiskReservations reservations) {}
+    /** The node's two roles. The reader belongs to the restore, and outlives this job. */
+    private record Shuffle(SourceReader reader, ReduceStage target) {}
 
-    /** Starts staging. */
-    RestoreJob(RestoreId restoreId, String assignmentId, NodePlan plan, FailureIsolation isolation, Services services)
+    /** Starts staging: from the fragments of the readers if the node has a {@code reader}, and otherwise from the store. */
+    RestoreJob(
+            StagingPlan request,
+            NodePlan plan,
+            FailureIsolation isolation,
+            RestoreServices services,
+            Optional<SourceReader> reader)
             throws IOException {
         this.isolation = isolation;
-        this.restoreId = restoreId;
-        this.assignmentId = assignmentId;
+        this.restoreId = new RestoreId(request.getRestoreId());
+        this.assignmentId = request.getAssignmentId();
         this.plan = plan;
         this.services = services;
-        this.skippedReplicas = new SkippedReplicas(plan.sources());
-        this.area = new StagingArea(plan.getDirectories(), restoreId);
+        area = new StagingArea(plan.getDirectories(), restoreId);
+        state = new TableTracker(
+                plan.tables().stream().map(PlannedTable::id).collect(Collectors.toSet()),
+                (table, release) -> executeStep(imports, () -> importTable(table, release)));
+        stager = new TableStager(restoreId, plan, area, state, isolation, services.reservations());
         BuildSstableRequest options = BuildSstableRequest.newBuilder()
                 .setSettings(plan.target().getSettings())
                 .setSync(true)
-                .setCounterSalt(restoreId.value())
+                .setCounterSalt(request.getCounterSalt().isEmpty() ? restoreId.value() : request.getCounterSalt())
                 .build();
-        this.pipeline = new StagingPipeline(services.resources(), options, area.selectSpillDirectory(), this);
-        plan.tables().forEach(table -> assignedRanges.put(table.id(), table.targetRanges()));
-        this.state = new TableTracker(
-                assignedRanges.keySet(), (table, release) -> executeStep(() -> importTable(table, release)));
-        executeStep(this::stageTables);
+        if (reader.isEmpty()) {
+            shuffle = Optional.empty();
+            executeStep(staging, () -> stageFromStore(options));
+            return;
+        }
+        ReduceStage target = new ReduceStage(
+                restoreId, services, options, stager, TableBatch.groupTables(request, stager.listRemainingTables()));
+        shuffle = Optional.of(new Shuffle(reader.get(), target));
+        reader.get().setOwner(new SourceReader.Owner(isolation, this::recordFailure));
+        target.applySchedule(reader.get().getSchedule());
+        for (int index = 0; index < ReduceStage.BATCH_THREAD_COUNT; index++) {
+            executeStep(staging, target::stageBatches);
+        }
     }
 
     boolean hasAssignment(String id) {
@@ -112,103 +120,72 @@ final class RestoreJob implements SstableDestination, Closeable {
                     .asRuntimeException();
         }
         services.governor().setCap(request.getMaxBytesPerSecond());
-        return skippedReplicas
-                .addReports(state.awaitMilestone(request.getMilestone(), Duration.ofMillis(request.getTimeoutMillis())))
-                .setDownloadedBytes(pipeline.getDownloadedBytes())
-                .build();
-    }
-
-    @Override
-    public BuildResult obtainSstables(PlannedTable table, BuildTask task, SstableFactory factory)
-            throws IOException, InterruptedException {
-        String taskName = task.computeName();
-        Optional<BuildResult> earlier = area.findResult(table.id(), taskName);
-        if (earlier.isPresent()) {
-            return earlier.get();
+        if (request.hasSchedule()) {
+            applySchedule(ReaderSchedule.fromMessage(request.getSchedule()));
         }
-        Path dataDirectory = Path.of(plan.target().getDataDirectories(task.directoryIndex()));
-        long requiredBytes = task.computeRequiredBytes();
-        try (Closeable reservation = services.reservations().reserveSpace(dataDirectory, requiredBytes)) {
-            Path directory = area.createTaskDirectory(task.directoryIndex(), requiredBytes);
-            try {
-                BuildResult result = factory.buildSstables(directory);
-                area.recordResult(table.id(), taskName, result);
-                return result;
-            } catch (UnreadableReplicaException e) {
-                StagingDirectories.deleteFiles(directory, path -> false);
-                throw e;
-            }
-        }
-    }
-
-    @Override
-    public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
-        return skippedReplicas.skipReplica(table, failure);
-    }
-
-    @Override
-    public void completeTable(PlannedTable table, List<BuildResult> results) {
-        try {
-            area.discardOtherResults(table.id(), results);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        state.markStaged(new StagedTable(
-                table.id(), table.getQualifiedName(), requireNonNull(assignedRanges.get(table.id())), results));
-    }
-
-    @Override
-    public boolean tryFailTable(PlannedTable table, TableRestoreException failure) {
-        boolean isIsolated = isolation.includesStaging() && isolation.isTableFailure(failure);
-        if (isIsolated) {
-            LOG.error("{} continues without {}", restoreId, table.getQualifiedName(), failure);
-            state.markStagingFailed(table.id(), String.valueOf(failure.getMessage()));
-        }
-        return isIsolated;
+        NodeRestoreProgress.Builder progress = state.awaitMilestone(
+                        request.getMilestone(), Duration.ofMillis(request.getTimeoutMillis()))
+                .setDownloadedBytes(downloadedBytes.sum());
+        stager.addReports(progress);
+        shuffle.ifPresent(roles -> roles.target()
+                .addProgress(progress.setDownloadedBytes(roles.reader().getDownloadedBytes())));
+        return progress.build();
     }
 
     /** Stops the job and keeps its staging area. */
     @Override
     public void close() throws IOException {
         state.markFailed("The agent has stopped " + restoreId, true);
-        executor.shutdownNow();
-        var unused = Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofMinutes(1));
-        pipeline.close();
+        for (ExecutorService executor : List.of(staging, imports)) {
+            executor.shutdownNow();
+        }
+        shuffle.ifPresent(roles -> roles.target().cancelAttempts());
+        for (ExecutorService executor : List.of(staging, imports)) {
+            var unused = Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofMinutes(1));
+        }
+        if (shuffle.isPresent()) {
+            shuffle.get().target().close();
+        }
         area.close();
         plan.close();
     }
 
-    private void stageTables() throws IOException, InterruptedException {
+    /** Synchronized, so that both roles end with the same schedule if two managers send theirs. */
+    private synchronized void applySchedule(ReaderSchedule schedule) {
+        shuffle.ifPresent(roles -> {
+            roles.reader().applySchedule(schedule);
+            roles.target().applySchedule(schedule);
+        });
+    }
+
+    private void stageFromStore(BuildSstableRequest options) throws IOException, InterruptedException {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        List<PlannedTable> remaining = new ArrayList<>();
-        for (PlannedTable table : plan.tables()) {
-            Optional<StagingArea.Import> earlier = area.findImport(table.id());
-            remaining.add(
-                    earlier.isPresent()
-                            ? table.selectRanges(table.targetRanges()
-                                    .difference(earlier.get().ranges()))
-                            : table);
-        }
-
-        services.resources().enterPipeline();
-        try (pipeline;
-                Closeable pacing = services.governor().addDownload()) {
-            pipeline.stageTables(plan.sources(), remaining);
+        StagingResources resources = services.resources();
+        resources.enterPipeline();
+        try (Closeable pacing = services.governor().addDownload();
+                StagingPipeline pipeline = new StagingPipeline(
+                        resources,
+                        resources.getStore(),
+                        options,
+                        area.selectSpillDirectory(),
+                        stager,
+                        downloadedBytes)) {
+            pipeline.stageTables(plan.sources(), stager.listRemainingTables());
         } finally {
-
-            services.resources().exitPipeline();
+            resources.exitPipeline();
         }
         LOG.info(
                 "{}: staged {} tables from {} downloaded bytes in {}",
                 restoreId,
-                remaining.size(),
-                pipeline.getDownloadedBytes(),
+                plan.tables().size(),
+                downloadedBytes.sum(),
                 stopwatch);
     }
 
     private void importTable(StagedTable table, Release release) {
         try {
-            StagingArea.Import imported = new StagingArea.Import(release.targetId(), table.ranges());
+            StagingArea.Import imported =
+                    new StagingArea.Import(release.targetId(), table.ranges(), table.getTotalBytes());
             Optional<StagingArea.Import> earlier = area.findImport(table.sourceId());
             if (earlier.isPresent() && !earlier.get().targetId().equals(release.targetId())) {
                 throw new IOException(
@@ -218,7 +195,7 @@ final class RestoreJob implements SstableDestination, Closeable {
                 table.importSstables(services.plugin(), release);
                 area.recordImport(table.sourceId(), imported);
             }
-            state.markImported(table.getDataBytes());
+            state.markImported(table.getTotalBytes());
         } catch (PluginException e) {
             if (!isolation.isTableFailure(e) || release.fillingRestoreId().isEmpty()) {
                 throw new TableRestoreException(table.name(), e);
@@ -229,7 +206,7 @@ final class RestoreJob implements SstableDestination, Closeable {
         }
     }
 
-    private void executeStep(Step step) {
+    private void executeStep(Executor executor, Step step) {
         if (state.hasFailed()) {
             return;
         }
@@ -239,14 +216,18 @@ final class RestoreJob implements SstableDestination, Closeable {
                     step.run();
                 }
             } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
-                if (!state.hasFailed()) {
-                    LOG.error("{} has failed on this node", restoreId, e);
-                }
-                state.markFailed(
-                        CallErrors.describeFailure(e),
-                        CallErrors.classifyFailure(e).isOutage());
+                recordFailure(e);
             }
         });
+    }
+
+    private void recordFailure(Throwable failure) {
+        if (!state.hasFailed()) {
+            LOG.error("{} has failed on this node", restoreId, failure);
+        }
+        state.markFailed(
+                CallErrors.describeFailure(failure),
+                CallErrors.classifyFailure(failure).isOutage());
     }
 
     private interface Step {

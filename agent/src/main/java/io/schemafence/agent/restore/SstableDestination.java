@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.ReplicaEntry;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.plugin.BuildResult;
 import java.io.IOException;
@@ -13,6 +14,11 @@ public interface SstableDestination {
     /** Builds a task's SSTables in an empty directory. */
     interface SstableFactory {
         BuildResult buildSstables(Path directory) throws IOException, InterruptedException;
+    }
+
+    /** Returns whether the tasks read {@code entry}. */
+    default boolean acceptsEntry(ReplicaEntry entry) {
+        return true;
     }
 
     /** Returns the task's SSTables, either from {@code factory} or from an earlier attempt. */

@@ -11,10 +11,21 @@ import io.schemafence.protocol.plugin.StagedSstable;
 import java.io.IOException;
 import java.util.List;
 
-/** A table whose SSTables are all on this node's disk. Once they are imported, the node holds all rows of {@code ranges}. */
-record StagedTable(TableId sourceId, String name, ImmutableRangeSet<Long> ranges, List<BuildResult> results) {
-    long getDataBytes() {
-        return listSstables().stream()
+/**
+ * A table whose SSTables are all on this node's disk. Once they are imported, the node holds all rows of {@code ranges}.
+ *
+ * @param earlierBytes the size of the Data.db files that an earlier job has imported
+ */
+record StagedTable(
+        TableId sourceId, String name, ImmutableRangeSet<Long> ranges, List<BuildResult> results, long earlierBytes) {
+    /** Returns the size of all Data.db files that the restore gives the table on this node. */
+    long getTotalBytes() {
+        return earlierBytes + sumDataBytes(results);
+    }
+
+    static long sumDataBytes(List<BuildResult> results) {
+        return results.stream()
+                .flatMap(result -> result.getSstablesList().stream())
                 .mapToLong(sstable -> sstable.getComponentSizesOrThrow(SstableComponents.DATA))
                 .sum();
     }
@@ -33,9 +44,9 @@ record StagedTable(TableId sourceId, String name, ImmutableRangeSet<Long> ranges
                         .map(BuildResult::getDictionary)
                         .toList())
                 .build());
-        if (loaded.getSstableCount() != sstables.size() || loaded.getDataBytes() != getDataBytes()) {
+        if (loaded.getSstableCount() != sstables.size() || loaded.getDataBytes() != sumDataBytes(results)) {
             throw new IOException("Cassandra has loaded " + loaded.getSstableCount() + " SSTables with "
-                    + loaded.getDataBytes() + " bytes, expected " + sstables.size() + " with " + getDataBytes());
+                    + loaded.getDataBytes() + " bytes, expected " + sstables.size() + " with " + sumDataBytes(results));
         }
     }
 

@@ -5,13 +5,13 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.protocol.plugin.StagedPart;
 import io.schemafence.protocol.plugin.StagingRecord;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * The staged SSTables of one restore, and the journal from which it resumes.
@@ -46,16 +47,18 @@ final class StagingArea implements Closeable {
     private final AtomicInteger taskCount = new AtomicInteger();
     private final Map<TableId, Map<String, BuildResult>> resultsByTaskName = new HashMap<>();
     private final Map<TableId, Import> resumedImports = new HashMap<>();
+
+    /** By table and by the name of a part, the names of all of its tasks. */
+    private final Map<TableId, Map<String, List<String>>> resumedParts = new HashMap<>();
+
     private final OutputStream journal;
 
     /** The target table into which an earlier attempt has imported the rows of {@code ranges}. */
-    record Import(TableId targetId, ImmutableRangeSet<Long> ranges) {}
+    record Import(TableId targetId, ImmutableRangeSet<Long> ranges, long dataBytes) {}
 
     /** Opens the area, and deletes the files of earlier attempts that the journal does not describe. */
     StagingArea(StagingDirectories node, RestoreId restoreId) throws IOException {
-        if (node.hasEnded(restoreId)) {
-            throw new AgentException(AgentException.Kind.REFUSED, restoreId + " has already ended on this node");
-        }
+        node.checkNotEnded(restoreId);
         Path journalFile = node.getJournal(restoreId);
         MoreFiles.createParentDirectories(journalFile);
         Path newJournalFile = journalFile.resolveSibling("journal.tmp");
@@ -76,6 +79,24 @@ final class StagingArea implements Closeable {
     synchronized Optional<BuildResult> findResult(TableId tableId, String taskName) {
         return Optional.ofNullable(
                 resultsByTaskName.getOrDefault(tableId, Map.of()).get(taskName));
+    }
+
+    /** Returns the results of a part that an earlier attempt has recorded, if they all still exist. */
+    synchronized Optional<List<BuildResult>> findPart(TableId tableId, Supplier<String> partName) {
+        Map<String, BuildResult> results = resultsByTaskName.getOrDefault(tableId, Map.of());
+        return Optional.ofNullable(resumedParts.get(tableId))
+                .map(parts -> parts.get(partName.get()))
+                .filter(results.keySet()::containsAll)
+                .map(taskNames -> taskNames.stream().map(results::get).toList());
+    }
+
+    /** Records that the results of {@code taskNames} hold all rows of a part of the table. */
+    void recordPart(TableId tableId, String partName, List<String> taskNames) throws IOException {
+        appendRecord(StagingRecord.newBuilder()
+                .setSourceTableId(tableId.toBytes())
+                .setTaskName(partName)
+                .setPart(StagedPart.newBuilder().addAllTaskNames(taskNames))
+                .build());
     }
 
     /** Returns a directory for temporary files, on the disk with the most free space. */
@@ -122,6 +143,7 @@ final class StagingArea implements Closeable {
         appendRecord(StagingRecord.newBuilder()
                 .setSourceTableId(sourceId.toBytes())
                 .setImportedTableId(imported.targetId().toBytes())
+                .setImportedBytes(imported.dataBytes())
                 .addAllImportedRanges(TokenRanges.toRanges(imported.ranges()))
                 .build());
     }
@@ -142,7 +164,7 @@ final class StagingArea implements Closeable {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(journalFile))) {
             StagingRecord record;
             while ((record = StagingRecord.parseDelimitedFrom(input)) != null
-                    && (record.hasBuilt() || record.hasImportedTableId())) {
+                    && record.getEventCase() != StagingRecord.EventCase.EVENT_NOT_SET) {
                 TableId tableId = TableId.fromBytes(record.getSourceTableId());
                 Map<Path, Long> files = SstableComponents.listFiles(record.getBuilt());
                 if (record.hasImportedTableId()) {
@@ -151,7 +173,13 @@ final class StagingArea implements Closeable {
                             tableId,
                             new Import(
                                     TableId.fromBytes(record.getImportedTableId()),
-                                    rangeSets.intern(TokenRanges.toRangeSet(record.getImportedRangesList()))));
+                                    rangeSets.intern(TokenRanges.toRangeSet(record.getImportedRangesList())),
+                                    record.getImportedBytes()));
+                } else if (record.hasPart()) {
+                    appendRecord(record);
+                    resumedParts
+                            .computeIfAbsent(tableId, unused -> new HashMap<>())
+                            .put(record.getTaskName(), record.getPart().getTaskNamesList());
                 } else if (files.entrySet().stream()
                         .allMatch(file -> Files.exists(file.getKey())
                                 && file.getKey().toFile().length() == file.getValue())) {

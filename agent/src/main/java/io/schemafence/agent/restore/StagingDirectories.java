@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore;
 
 import com.google.common.io.MoreFiles;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.StagingTarget;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -21,6 +23,7 @@ record StagingDirectories(List<Path> dataDirectories) {
     private static final String UNCHECKED_NAME = "backups";
 
     private static final String JOURNAL_NAME = "journal";
+    private static final String FRAGMENTS_NAME = "fragments";
 
     /** How long the records stay that keep a restore from importing its rows again. */
     private static final Duration RECORD_RETENTION = Duration.ofDays(30);
@@ -37,6 +40,24 @@ record StagingDirectories(List<Path> dataDirectories) {
                 .toList();
     }
 
+    /** Returns where the node keeps fragments as a reader of the restore, in the order of the data directories. */
+    List<Path> getFragmentDirectories(RestoreId restoreId) {
+        return getParents(FRAGMENTS_NAME).stream()
+                .map(parent -> parent.resolve(restoreId.value()))
+                .toList();
+    }
+
+    /** Deletes the fragments of all restores but {@code runningIds}. No later process can use them. */
+    void deleteUnusedFragments(Set<String> runningIds) throws IOException {
+        for (Path parent : getParents(FRAGMENTS_NAME)) {
+            for (Path directory : listDirectories(parent)) {
+                if (!runningIds.contains(String.valueOf(directory.getFileName()))) {
+                    deleteFiles(directory, path -> false);
+                }
+            }
+        }
+    }
+
     /** Returns a new path for files that no restore needs after a restart. */
     Path createTemporaryPath() {
         return getParents().get(0).resolve("trial-" + UUID.randomUUID());
@@ -46,8 +67,10 @@ record StagingDirectories(List<Path> dataDirectories) {
         return getDirectories(restoreId).get(0).resolve(JOURNAL_NAME);
     }
 
-    boolean hasEnded(RestoreId restoreId) {
-        return Files.exists(getEndMarker(restoreId.value()));
+    void checkNotEnded(RestoreId restoreId) {
+        if (Files.exists(getEndMarker(restoreId.value()))) {
+            throw new AgentException(AgentException.Kind.REFUSED, restoreId + " has already ended on this node");
+        }
     }
 
     /** Deletes the restore's directories, and leaves an empty marker so that a late manager cannot import the rows again. */
@@ -68,7 +91,7 @@ record StagingDirectories(List<Path> dataDirectories) {
         Predicate<Path> isRecent = path ->
                 path.toFile().lastModified() > now.minus(RECORD_RETENTION).toEpochMilli();
         for (Path parent : getParents()) {
-            for (Path directory : Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.<Path>of()) {
+            for (Path directory : listDirectories(parent)) {
                 String restoreId = String.valueOf(directory.getFileName());
                 if (Files.exists(getEndMarker(restoreId))) {
                     deleteFiles(directory, path -> false);
@@ -92,9 +115,17 @@ record StagingDirectories(List<Path> dataDirectories) {
         }
     }
 
+    private static List<Path> listDirectories(Path parent) throws IOException {
+        return Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
+    }
+
     private List<Path> getParents() {
+        return getParents(UNCHECKED_NAME);
+    }
+
+    private List<Path> getParents(String name) {
         return dataDirectories.stream()
-                .map(directory -> directory.resolve(Path.of(ROOT_NAME, UNCHECKED_NAME)))
+                .map(directory -> directory.resolve(Path.of(ROOT_NAME, name)))
                 .toList();
     }
 

@@ -20,6 +20,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.repository.pack.PackReader;
+import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Builds the SSTables of many tables. The calling thread reads manifests and small files one batch ahead of the threads
@@ -66,7 +68,8 @@ public final class StagingPipeline implements Closeable {
     /**
      * Creates a pipeline.
      *
-     * @param options the fields that all requests to the worker share: {@code settings}, {@code sync} and {@code counter_salt}
+     * @param options the fields that all requests to the worker share: {@code settings}, {@code sync}, {@code counter_salt}
+     *     and {@code fragment_output}
      * @param spillDirectory where extents go that do not fit in memory
      */
     public StagingPipeline(
@@ -75,17 +78,30 @@ public final class StagingPipeline implements Closeable {
             Path spillDirectory,
             SstableDestination destination)
             throws IOException {
+        this(resources, resources.getStore(), options, spillDirectory, destination, new LongAdder());
+    }
+
+    /** Creates a pipeline that reads packs from {@code packs}, and adds what it has read to {@code downloadedBytes}. */
+    StagingPipeline(
+            StagingResources resources,
+            ObjectStore packs,
+            BuildSstableRequest options,
+            Path spillDirectory,
+            SstableDestination destination,
+            LongAdder downloadedBytes)
+            throws IOException {
         this.resources = resources;
         this.options = options;
         this.destination = destination;
         state = new PipelineState(() -> PREFETCH_MEMORY_BYTES / resources.countPipelines());
         streams = new FileStreamServer(resources.getWorker().getSocketDirectory());
         loader = new ExtentLoader(
-                new PackReader(resources.getStore()),
+                new PackReader(packs),
                 resources.getThrottle(),
                 downloads,
                 () -> EXTENT_MEMORY_BYTES / resources.countPipelines(),
-                spillDirectory);
+                spillDirectory,
+                downloadedBytes);
     }
 
     static ExecutorService createThreadPool(String name, int threadCount) {
@@ -170,7 +186,13 @@ public final class StagingPipeline implements Closeable {
         return table.sourceRanges()
                         .keySet()
                         .equals(entries.table().sourceRanges().keySet())
-                ? TableWork.planTable(table, entries.entries(), options.getCounterSalt())
+                ? TableWork.planTable(
+                        table,
+                        entries.entries().stream()
+                                .filter(destination::acceptsEntry)
+                                .toList(),
+                        options.getCounterSalt(),
+                        options.hasFragmentOutput())
                 : planTable(sources, sources.readEntries(List.of(table)).get(0));
     }
 

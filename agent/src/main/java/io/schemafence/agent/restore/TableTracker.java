@@ -1,13 +1,16 @@
 package io.schemafence.agent.restore;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +28,12 @@ final class TableTracker {
     private final Map<TableId, Release> releases = new HashMap<>();
     private final NodeRestoreProgress.Builder progress = NodeRestoreProgress.newBuilder();
 
+    /** The staged bytes of the tables that are not complete. */
+    private final Map<TableId, Long> partialBytes = new HashMap<>();
+
+    private final BitSet stagedBatches = new BitSet();
+    private boolean hasUnreportedBatch;
+
     /** Creates the state. {@code importScheduler} is called once for each table, and must not block. */
     TableTracker(Set<TableId> tableIds, BiConsumer<StagedTable, Release> importScheduler) {
         this.tableIds = tableIds;
@@ -32,7 +41,21 @@ final class TableTracker {
         progress.setTableCount(tableIds.size());
     }
 
+    synchronized void addStagedBytes(TableId sourceId, long byteCount) {
+        partialBytes.merge(sourceId, byteCount, Long::sum);
+        progress.setStagedBytes(progress.getStagedBytes() + byteCount);
+    }
+
+    /** Ends the current wait for a milestone, so that the manager can retire the batch and activate another. */
+    synchronized void markBatchStaged(int batchIndex) {
+        stagedBatches.set(batchIndex);
+        hasUnreportedBatch = true;
+        notifyAll();
+    }
+
     synchronized void markStaged(StagedTable table) {
+        long countedBytes = Objects.requireNonNullElse(partialBytes.remove(table.sourceId()), 0L);
+        progress.setStagedBytes(progress.getStagedBytes() + table.getTotalBytes() - countedBytes);
         progress.setStagedTableCount(progress.getStagedTableCount() + 1);
         Release release = releases.get(table.sourceId());
         if (release == null) {
@@ -112,10 +135,13 @@ final class TableTracker {
     synchronized NodeRestoreProgress.Builder awaitMilestone(Milestone milestone, Duration timeout)
             throws InterruptedException {
         long deadline = System.nanoTime() + timeout.toNanos();
-        while (!hasReached(milestone) && !hasFailed() && deadline - System.nanoTime() > 0) {
+        while (!hasReached(milestone) && !hasFailed() && !hasUnreportedBatch && deadline - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
-        NodeRestoreProgress.Builder result = progress.clone().setMilestoneReached(hasReached(milestone));
+        hasUnreportedBatch = false;
+        NodeRestoreProgress.Builder result = progress.clone()
+                .setStagedBatches(ByteString.copyFrom(stagedBatches.toByteArray()))
+                .setMilestoneReached(hasReached(milestone));
         if (milestone == Milestone.IMPORTED && result.getMilestoneReached() && !hasFailed()) {
             progress.getImportRejectionsMap().values().stream().findFirst().ifPresent(result::setFailure);
         }

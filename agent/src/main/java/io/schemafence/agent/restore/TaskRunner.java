@@ -15,7 +15,6 @@ import io.schemafence.agent.restore.stream.StreamedFile;
 import io.schemafence.agent.restore.stream.TableExtents;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerExitException;
-import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.plugin.InputFile;
@@ -98,9 +97,7 @@ final class TaskRunner {
         try {
             return runAttempt(task, directory, true, retainedFiles);
         } catch (WorkerExitException e) {
-            if (e.wasKilled()) {
-                throw new AgentException(AgentException.Kind.NODE_UNAVAILABLE, String.valueOf(e.getMessage()), e);
-            }
+            e.throwIfKilled();
             throw e;
         }
     }

@@ -25,7 +25,7 @@ class StagingAreaTest {
     private static final RestoreId RESTORE_ID = new RestoreId("restore-20270108T020000Z-7f3a9c");
     private static final TableId SOURCE_ID = new TableId(new UUID(0, 1));
     private static final StagingArea.Import IMPORT =
-            new StagingArea.Import(new TableId(new UUID(0, 2)), ImmutableRangeSet.of(Range.openClosed(1L, 5L)));
+            new StagingArea.Import(new TableId(new UUID(0, 2)), ImmutableRangeSet.of(Range.openClosed(1L, 5L)), 700);
 
     @TempDir
     Path dataDirectory;

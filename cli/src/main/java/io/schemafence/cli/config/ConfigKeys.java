@@ -43,6 +43,8 @@ final class ConfigKeys {
     static final ConfigKey<Path> CASSANDRA_CONFIG = definePath("agent.cassandra_config");
     static final ConfigKey<String> AGENT_ADDRESS = defineString("agent.listen_address");
     static final ConfigKey<Integer> AGENT_PORT = definePort("agent.port");
+    static final ConfigKey<Integer> PEER_PORT = definePort("agent.peer_port");
+    static final ConfigKey<Integer> BROADCAST_PEER_PORT = definePort("agent.broadcast_peer_port");
     static final ConfigKey<Integer> STORAGE_PORT = definePort("agent.storage_port");
     static final ConfigKey<Path> PLUGIN_SOCKET = definePath("agent.plugin_socket");
     static final ConfigKey<Path> STATE_DIRECTORY = definePath("agent.state_directory");

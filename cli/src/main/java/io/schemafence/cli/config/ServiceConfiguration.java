@@ -42,11 +42,14 @@ public final class ServiceConfiguration {
                         "agent", () -> values.find(ConfigKeys.CASSANDRA_CONFIG).map(CassandraYaml::read));
         Optional<String> address = explicitAddress.or(() -> node.map(CassandraYaml::listenAddress));
         int port = values.find(ConfigKeys.AGENT_PORT).orElse(AgentSettings.DEFAULT_PORT);
+        int peerPort = values.find(ConfigKeys.PEER_PORT).orElse(port + 1);
         return values.buildSettings(
                 "agent",
                 () -> new AgentSettings(
                         address.map(ServiceConfiguration::resolveAddress),
                         port,
+                        peerPort,
+                        values.find(ConfigKeys.BROADCAST_PEER_PORT).orElse(peerPort),
                         getTlsFiles("agent"),
                         configuration.getRepositorySettings(),
                         values.find(ConfigKeys.STATE_DIRECTORY)

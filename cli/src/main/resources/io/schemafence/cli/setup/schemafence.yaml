@@ -39,6 +39,8 @@ agent:
   # Or name the node's address yourself.
   #listen_address: 10.0.0.1
   #port: 8481
+  # The other agents connect to this port during a restore.
+  #peer_port: 8482
   # A backup fails when a data volume has less free space. Default: 2% of the volume, at most 20GiB.
   #min_free_space: 20GiB
 

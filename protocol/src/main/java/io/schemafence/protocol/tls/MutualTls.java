@@ -78,9 +78,18 @@ public final class MutualTls implements AutoCloseable {
 
     /** Returns credentials for a server that refuses clients without a trusted client certificate. */
     public ServerCredentials createServerCredentials() {
+        return createServerCredentials(clientTrustManager);
+    }
+
+    /** Returns credentials for a server that accepts only the agents of this installation, and no manager. */
+    public ServerCredentials createPeerServerCredentials() {
+        return createServerCredentials(new AgentTrustManager(clientTrustManager));
+    }
+
+    private ServerCredentials createServerCredentials(TrustManager trustManager) {
         return TlsServerCredentials.newBuilder()
                 .keyManager(keyManager)
-                .trustManager(clientTrustManager)
+                .trustManager(trustManager)
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();
     }

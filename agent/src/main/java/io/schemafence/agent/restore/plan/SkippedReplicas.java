@@ -3,7 +3,6 @@ package io.schemafence.agent.restore.plan;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.error.AgentException;
@@ -39,7 +38,7 @@ public final class SkippedReplicas {
      * @throws AgentException unless they still intersect every write quorum in the ranges of the failure
      */
     public synchronized PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
-        DamagedObjects.findKey(failure)
+        failure.findDamagedKey()
                 .filter(key -> damagedKeys.size() < MAX_REPORT_COUNT)
                 .ifPresent(damagedKeys::add);
         PlannedTable remaining = table.skipReplica(
@@ -68,8 +67,8 @@ public final class SkippedReplicas {
         return remaining;
     }
 
-    public synchronized NodeRestoreProgress.Builder addReports(NodeRestoreProgress.Builder progress) {
-        return progress.addAllSkippedReplicas(replicas.values()).addAllDamagedObjectKeys(damagedKeys);
+    public synchronized void addReports(NodeRestoreProgress.Builder progress) {
+        progress.addAllSkippedReplicas(replicas.values()).addAllDamagedObjectKeys(damagedKeys);
     }
 
     /**

@@ -50,6 +50,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Thread-safe. */
 public final class SourceNodes implements Closeable {
@@ -81,6 +82,12 @@ public final class SourceNodes implements Closeable {
 
     private final SavedCoverageCache coverage;
 
+    /** By keyspace, an index into the root manifest's ownership. */
+    private final Map<String, Integer> ownershipIndexes = new HashMap<>();
+
+    /** By that index. Keyspaces with the same placement share their sets of tokens. */
+    private final Map<Integer, Map<HostId, ImmutableRangeSet<Long>>> ownedRanges = new ConcurrentHashMap<>();
+
     /**
      * What the manifests say about a table.
      *
@@ -101,6 +108,11 @@ public final class SourceNodes implements Closeable {
         root.getNodesList()
                 .forEach(node ->
                         manifestReferences.put(HostId.fromBytes(node.getNode().getHostId()), node.getManifest()));
+        for (int index = 0; index < root.getOwnershipCount(); index++) {
+            for (String keyspace : root.getOwnership(index).getKeyspacesList()) {
+                ownershipIndexes.putIfAbsent(keyspace, index);
+            }
+        }
         root.getRoleCopiesList()
                 .forEach(copy -> roleCopies.putAll(HostId.fromBytes(copy.getHostId()), copy.getEntriesList()));
         root.getTableProblemsList().stream()
@@ -126,25 +138,25 @@ public final class SourceNodes implements Closeable {
                     "Backup " + root.getBackupId() + " holds no data of node " + onlyNode.get());
         }
         Map<HostId, ImmutableRangeSet<Long>> replicas = new TreeMap<>();
-        root.getOwnershipList().stream()
-                .filter(ownership -> ownership.getKeyspacesList().contains(keyspace))
-                .findFirst()
-                .ifPresentOrElse(
-                        ownership -> ownership
-                                .getNodesList()
-                                .forEach(node -> replicas.put(
-                                        HostId.fromBytes(node.getHostId()),
-                                        TokenRanges.toRangeSet(node.getRangesList()))),
-                        () -> manifestReferences
-                                .keySet()
-                                .forEach(hostId -> replicas.put(hostId, TokenRanges.WHOLE_RING)));
+        Integer ownershipIndex = ownershipIndexes.get(keyspace);
+        if (ownershipIndex == null) {
+            manifestReferences.keySet().forEach(hostId -> replicas.put(hostId, TokenRanges.WHOLE_RING));
+        } else {
+            replicas.putAll(ownedRanges.computeIfAbsent(
+                    ownershipIndex,
+                    index -> root.getOwnership(index).getNodesList().stream()
+                            .collect(Collectors.toMap(
+                                    node -> HostId.fromBytes(node.getHostId()),
+                                    node -> TokenRanges.toRangeSet(node.getRangesList()),
+                                    (first, last) -> last))));
+        }
         replicas.keySet()
                 .retainAll(
                         keyspace.equals(SystemKeyspaces.AUTH)
                                 ? Sets.union(manifestReferences.keySet(), roleCopies.keySet())
                                 : manifestReferences.keySet());
         onlyNode.ifPresent(hostId -> replicas.keySet().retainAll(Set.of(hostId)));
-        replicas.values().removeIf(ranges -> ranges.intersection(targetRanges).isEmpty());
+        replicas.values().removeIf(ranges -> ranges.asRanges().stream().noneMatch(targetRanges::intersects));
         return replicas;
     }
 
@@ -175,6 +187,20 @@ public final class SourceNodes implements Closeable {
         indexLogs(tables);
         totals.replaceAll((tableId, bytes) -> bytes + logs.getIndexedBytes(tableId));
         return totals;
+    }
+
+    /** Returns the share of {@code tables} in a node's bases, or 0 if it has no readable manifest. An empty base counts too. */
+    public double computeSelectedFraction(HostId hostId, List<PlannedTable> tables) {
+        Map<TableId, Long> sizes = new HashMap<>();
+        if (manifestReferences.containsKey(hostId)) {
+            var unused = DamagedObjects.catchDamage(
+                    () -> sizes.putAll(openManifest(hostId).sumByTable(size -> size + 1)));
+        }
+        long totalBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
+        return (double) tables.stream()
+                        .mapToLong(table -> sizes.getOrDefault(table.id(), 0L))
+                        .sum()
+                / (double) Math.max(1, totalBytes);
     }
 
     /**
@@ -314,7 +340,7 @@ public final class SourceNodes implements Closeable {
     }
 
     /** Indexes the tables' files in the runs of their source nodes, and returns the nodes whose manifests are damaged. */
-    private Map<HostId, StoreException> indexLogs(List<PlannedTable> tables) {
+    public Map<HostId, StoreException> indexLogs(List<PlannedTable> tables) {
         Map<HostId, StoreException> damagedManifests = new ConcurrentHashMap<>();
         Queue<SavedLogs.NodeRuns> nodes = new ConcurrentLinkedQueue<>();
         visitNodes(tables, (hostId, nodeTables) -> {

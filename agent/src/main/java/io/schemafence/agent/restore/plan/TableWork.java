@@ -38,9 +38,16 @@ public record TableWork(
 
     /** Plans the tasks. If {@code counterSalt} is not empty, counter shards get IDs that are derived from it. */
     public static TableWork planTable(PlannedTable table, List<ReplicaEntry> entries, String counterSalt) {
+        return planTable(table, entries, counterSalt, false);
+    }
+
+    /** Plans the tasks. With {@code rewriteAll}, none of them copies a file. */
+    public static TableWork planTable(
+            PlannedTable table, List<ReplicaEntry> entries, String counterSalt, boolean rewriteAll) {
         TableDefinition definition = table.parseDefinition();
-        String salt = definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
-        Iterable<BuildTask> tasks = new TaskPlanner(table, definition, !salt.isEmpty()).planTasks(entries);
+        String salt = selectCounterSalt(definition, counterSalt);
+        Iterable<BuildTask> tasks =
+                new TaskPlanner(table, definition, rewriteAll || !salt.isEmpty()).planTasks(entries);
         Set<SavedFile> files = new LinkedHashSet<>();
         Set<SavedFile> sharedFiles = new HashSet<>();
         int taskCount = 0;
@@ -62,6 +69,11 @@ public record TableWork(
                                 .mapToLong(LogInput::getFileSizesCount)
                                 .sum();
         return new TableWork(table, definition, salt, tasks, taskCount, sharedFiles, smallExtents, memoryBytes);
+    }
+
+    /** Returns {@code counterSalt} for a table of counters, and an empty text for any other. */
+    public static String selectCounterSalt(TableDefinition definition, String counterSalt) {
+        return definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
     }
 
     /** Prefers the smallest files, because each file that is left out costs a request. */

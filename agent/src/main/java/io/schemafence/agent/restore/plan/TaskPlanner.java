@@ -32,7 +32,7 @@ final class TaskPlanner {
 
     private static final long LARGE_INPUT_BYTES = 16L << 20;
     private static final long MAX_SLICE_BYTES = 2L << 30;
-    private static final int PARALLEL_SLICE_COUNT = 8;
+    static final int PARALLEL_SLICE_COUNT = 8;
 
     private final PlannedTable table;
     private final TableDefinition definition;
@@ -145,7 +145,7 @@ final class TaskPlanner {
         // Counts are powers of 2, so that slices end where the shards of the unified compaction strategy do.
         long parallelCount =
                 Long.highestOneBit(Math.min(maxScanCount, countParallelSlices(entries, ranges, expectedBytes)));
-        long requiredCount = LongMath.ceilingPowerOfTwo(1 + Math.max(0, expectedBytes - 1) / MAX_SLICE_BYTES);
+        long requiredCount = countRequiredSlices(expectedBytes);
         List<ImmutableRangeSet<Long>> slices =
                 TokenSets.splitEvenly(ranges, Math.toIntExact(Math.max(parallelCount, requiredCount)));
         DiskContents contents = describeDisk(disk, diskBytes, besideCopies);
@@ -156,6 +156,11 @@ final class TaskPlanner {
                 entries.stream().filter(source -> !isCostlyToSlice(source)).toList();
         return Iterables.concat(
                 planUnsliced(unindexed, disk, ranges, true, 0), planSlices(indexed, slices, disk, contents));
+    }
+
+    /** Returns the least power of 2 that divides {@code expectedBytes} into SSTables of an acceptable size. */
+    static long countRequiredSlices(long expectedBytes) {
+        return LongMath.ceilingPowerOfTwo(1 + Math.max(0, expectedBytes - 1) / MAX_SLICE_BYTES);
     }
 
     private static boolean isCostlyToSlice(ReplicaEntry source) {
@@ -203,7 +208,7 @@ final class TaskPlanner {
                         false, inputs, estimateMergedBytes(selected, slice), disk.directoryIndex(), contents));
     }
 
-    private static DiskContents describeDisk(TargetDisk disk, long expectedBytes, boolean overlapping) {
+    static DiskContents describeDisk(TargetDisk disk, long expectedBytes, boolean overlapping) {
         return DiskContents.newBuilder()
                 .addAllRanges(TokenRanges.toRanges(disk.ranges()))
                 .setExpectedBytes(expectedBytes)

@@ -1,7 +1,11 @@
 package io.schemafence.agent.restore.plan;
 
 import com.google.common.collect.ImmutableRangeSet;
+import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.protocol.agent.UnreadableRanges;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import java.util.Optional;
 
 /**
  * One saved file or manifest of a source node cannot be read. The node's other files are then of no use in {@code
@@ -10,11 +14,34 @@ import io.schemafence.protocol.id.HostId;
 public final class UnreadableReplicaException extends RuntimeException {
     private final transient HostId hostId;
     private final ImmutableRangeSet<Long> ranges;
+    private final transient Optional<String> damagedKey;
 
     public UnreadableReplicaException(HostId hostId, ImmutableRangeSet<Long> ranges, String fileName, Throwable cause) {
         super(fileName + " of the saved node " + hostId + " is unreadable: " + cause.getMessage(), cause);
         this.hostId = hostId;
         this.ranges = ranges;
+        damagedKey = DamagedObjects.findKey(cause);
+    }
+
+    /** Repeats the failure that the reader of the node has reported, for some of its ranges. */
+    UnreadableReplicaException(HostId hostId, ImmutableRangeSet<Long> ranges, UnreadableRanges report) {
+        super(report.getReason());
+        this.hostId = hostId;
+        this.ranges = ranges;
+        damagedKey = Optional.of(report.getObjectKey()).filter(key -> !key.isEmpty());
+    }
+
+    /** Returns the key of the missing or corrupt object, if one is the cause. */
+    public Optional<String> findDamagedKey() {
+        return damagedKey;
+    }
+
+    public UnreadableRanges toMessage() {
+        return UnreadableRanges.newBuilder()
+                .addAllRanges(TokenRanges.toRanges(ranges))
+                .setReason(String.valueOf(getMessage()))
+                .setObjectKey(damagedKey.orElse(""))
+                .build();
     }
 
     public HostId getHostId() {

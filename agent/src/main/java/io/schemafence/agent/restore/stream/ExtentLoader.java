@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -27,20 +26,26 @@ import java.util.function.IntSupplier;
 
 /** Downloads extents into memory while a budget lasts, and to temporary files beyond it. Thread-safe. */
 public final class ExtentLoader {
-    private static final int PERMIT_BYTES = 256 << 10;
 
     private final PackReader packs;
-    private final Throttle throttle;
+    private final DownloadPermits permits;
     private final Executor executor;
     private final IntSupplier memoryLimit;
     private final AtomicLong memoryBytes = new AtomicLong();
     private final Path spillDirectory;
     private final AtomicLong spillCount = new AtomicLong();
-    private final LongAdder downloadedBytes = new LongAdder();
+    private final LongAdder downloadedBytes;
 
+    /** Creates a loader that adds the size of each extent, after decompression, to {@code downloadedBytes}. */
     public ExtentLoader(
-            PackReader packs, Throttle throttle, Executor executor, IntSupplier memoryLimit, Path spillDirectory) {
-        this.throttle = throttle;
+            PackReader packs,
+            Throttle throttle,
+            Executor executor,
+            IntSupplier memoryLimit,
+            Path spillDirectory,
+            LongAdder downloadedBytes) {
+        permits = new DownloadPermits(throttle);
+        this.downloadedBytes = downloadedBytes;
         this.packs = packs;
         this.executor = executor;
         this.memoryLimit = memoryLimit;
@@ -105,19 +110,8 @@ public final class ExtentLoader {
                 : Optional.empty();
     }
 
-    /**
-     * Waits in small steps, so that the measured rate is smooth and a new limit applies at once. Only one thread waits at a
-     * time, so that a restore's many threads do not take the shared rate from a backup.
-     */
-    private synchronized void awaitPermit(Extent extent) {
-        try {
-            for (int remaining = Extents.getContentLength(extent); remaining > 0; remaining -= PERMIT_BYTES) {
-                throttle.acquireRead(Math.min(remaining, PERMIT_BYTES));
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("The download was interrupted");
-        }
+    private void awaitPermit(Extent extent) {
+        permits.awaitPermit(Extents.getContentLength(extent));
     }
 
     private boolean tryReserveMemory(Extent extent, int limit) {

@@ -32,7 +32,7 @@ public final class FileStreamServer implements FileStreamChannel.Handler, Closea
             .setNameFormat("restore-stream-%d")
             .setDaemon(true)
             .build());
-    private final Map<Long, StreamedFile> files = new ConcurrentHashMap<>();
+    private final Map<Long, ServedFile> files = new ConcurrentHashMap<>();
     private final SecureRandom random = new SecureRandom();
 
     /** Creates a socket with a unique name in {@code directory}. */
@@ -49,7 +49,7 @@ public final class FileStreamServer implements FileStreamChannel.Handler, Closea
     }
 
     /** Returns the unguessable ID under which the file is served. */
-    public long registerFile(StreamedFile file) {
+    public long registerFile(ServedFile file) {
         long streamId = random.nextLong();
         files.put(streamId, file);
         return streamId;
@@ -99,8 +99,8 @@ public final class FileStreamServer implements FileStreamChannel.Handler, Closea
         getFile(streamId).finishReading();
     }
 
-    private StreamedFile getFile(long streamId) throws IOException {
-        StreamedFile file = files.get(streamId);
+    private ServedFile getFile(long streamId) throws IOException {
+        ServedFile file = files.get(streamId);
         if (file == null) {
             throw new IOException("No file has the stream ID " + streamId);
         }

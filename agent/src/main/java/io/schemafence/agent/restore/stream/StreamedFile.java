@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** One task's view of a saved file. It loads only the extents that are read, and those just ahead of a scan. */
-public final class StreamedFile implements AutoCloseable {
+public final class StreamedFile implements ServedFile, AutoCloseable {
     /** Which extents stay loaded until this is closed, so that none is downloaded twice. */
     public enum Retention {
         /** For a file that is read once, from front to back. */
@@ -60,7 +60,8 @@ public final class StreamedFile implements AutoCloseable {
     }
 
     /** Returns up to {@code maxLength} bytes, which end no later than their extent. */
-    ByteBuffer readBytes(long offset, int maxLength) throws IOException {
+    @Override
+    public ByteBuffer readBytes(long offset, int maxLength) throws IOException {
         try {
             HeldExtent current = holdExtent(offset);
             int length = (int) Math.min(maxLength, current.piece().getEndOffset() - offset);
@@ -81,7 +82,8 @@ public final class StreamedFile implements AutoCloseable {
         }
     }
 
-    synchronized void finishReading() {
+    @Override
+    public synchronized void finishReading() {
         if (retention == Retention.NONE) {
             releaseExtents(held);
         }

@@ -3,6 +3,7 @@ package io.schemafence.agent.restore.worker;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -13,6 +14,7 @@ import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.plugin.DecodeKeyStringsRequest;
 import io.schemafence.protocol.plugin.ExpiredCells;
 import io.schemafence.protocol.plugin.ExpiredCellsRequest;
+import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethod;
 import io.schemafence.protocol.plugin.WorkerMethods;
@@ -39,6 +41,10 @@ public final class SstableWorker implements Closeable {
     /** More than the cores of a small node, because building a small SSTable mostly waits for syncs. */
     public static final int MAX_BUILD_COUNT = 8;
 
+    /** Merges of fragments have their own limit, because other builds can wait for the store for minutes. */
+    public static final int MAX_REDUCE_COUNT =
+            Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), MAX_BUILD_COUNT, 16);
+
     private static final Logger LOG = LoggerFactory.getLogger(SstableWorker.class);
 
     /** A merge takes as long as its data and the rate limit need. The call fails at once if the worker exits. */
@@ -51,6 +57,7 @@ public final class SstableWorker implements Closeable {
     private final Path directory;
     private final Supplier<WorkerCommand> command;
     private final Semaphore builds = new Semaphore(MAX_BUILD_COUNT, true);
+    private final Semaphore reductions = new Semaphore(MAX_REDUCE_COUNT, true);
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
             .setNameFormat("restore-worker")
             .setDaemon(true)
@@ -87,12 +94,12 @@ public final class SstableWorker implements Closeable {
      * @throws WorkerExitException if the process ends meanwhile
      */
     public BuildResult buildSstables(BuildSstableRequest request) throws IOException, InterruptedException {
-        int permitCount = request.getLimitMemory() ? MAX_BUILD_COUNT : 1;
-        builds.acquire(permitCount);
-        try {
+        boolean isAlone = request.getLimitMemory();
+        boolean isReduction = request.getInputsList().stream().anyMatch(MergeInput::hasSeries);
+        try (Closeable buildPermits = acquirePermits(builds, isAlone ? MAX_BUILD_COUNT : isReduction ? 0 : 1);
+                Closeable reducePermits =
+                        acquirePermits(reductions, isAlone ? MAX_REDUCE_COUNT : isReduction ? 1 : 0)) {
             return callMethod(WorkerMethods.BUILD_SSTABLES, request, BUILD_TIMEOUT);
-        } finally {
-            builds.release(permitCount);
         }
     }
 
@@ -115,6 +122,14 @@ public final class SstableWorker implements Closeable {
         if (Files.exists(directory)) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private static Closeable acquirePermits(Semaphore permits, int count) throws InterruptedException {
+        // A fair semaphore queues a request for no permits too.
+        if (count > 0) {
+            permits.acquire(count);
+        }
+        return () -> permits.release(count);
     }
 
     private <Q extends MessageLite, R extends MessageLite> R callMethod(

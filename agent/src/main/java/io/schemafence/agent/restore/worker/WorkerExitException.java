@@ -1,5 +1,6 @@
 package io.schemafence.agent.restore.worker;
 
+import io.schemafence.protocol.error.AgentException;
 import java.io.IOException;
 import java.util.Set;
 
@@ -19,7 +20,14 @@ public final class WorkerExitException extends IOException {
     }
 
     /** Returns whether another process ended the worker, so that its input is not at fault. */
-    public boolean wasKilled() {
+    boolean wasKilled() {
         return KILL_CODES.contains(exitCode);
+    }
+
+    /** Throws a failure that the manager retries if the worker was killed. */
+    public void throwIfKilled() {
+        if (wasKilled()) {
+            throw new AgentException(AgentException.Kind.NODE_UNAVAILABLE, String.valueOf(getMessage()), this);
+        }
     }
 }

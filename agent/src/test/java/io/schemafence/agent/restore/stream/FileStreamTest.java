@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,7 +140,12 @@ class FileStreamTest {
 
     private ExtentLoader createLoader(int memoryBytes) {
         return new ExtentLoader(
-                new PackReader(store), new Throttle(), Runnable::run, () -> memoryBytes, spillDirectory);
+                new PackReader(store),
+                new Throttle(),
+                Runnable::run,
+                () -> memoryBytes,
+                spillDirectory,
+                new LongAdder());
     }
 
     private SavedFile describeFile() {

@@ -44,6 +44,13 @@ final class TableFiles {
                 .toList();
     }
 
+    /** Returns the files that the node holds as a reader of any restore. */
+    static List<Path> listFragmentFiles(CassandraNode node) {
+        return listFiles(node.getStorageDirectory()).stream()
+                .filter(file -> file.toString().contains("/.schemafence-restore/fragments/"))
+                .toList();
+    }
+
     static long sumSizes(List<Path> files) {
         return files.stream().mapToLong(file -> file.toFile().length()).sum();
     }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public final class ServiceProcess extends ManagedProcess {
     public static final int MANAGER_PORT = 8480;
     public static final int AGENT_PORT = 8481;
+    public static final int PEER_PORT = 8482;
 
     private final String subcommand;
     private final String address;

@@ -23,6 +23,7 @@ public record Fault(Kind kind, int number) {
         REPLACE_AGENT_STATE(Component.AGENT),
         PARTITION_AGENT_FROM_MANAGERS(Component.AGENT),
         PARTITION_AGENT_FROM_STORE(Component.AGENT),
+        PARTITION_AGENT_FROM_PEERS(Component.AGENT),
         FILL_AGENT_DISK(Component.AGENT),
         KILL_MANAGER(Component.MANAGER),
         PAUSE_MANAGER(Component.MANAGER),

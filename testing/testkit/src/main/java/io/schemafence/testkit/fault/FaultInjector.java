@@ -24,13 +24,15 @@ import java.util.stream.Stream;
 
 /** Puts proxies in front of the agents and the S3 server of a cluster that has not started yet, and injects faults. */
 public final class FaultInjector implements AutoCloseable {
-    private static final int PROXIED_AGENT_PORT = 8482;
+    private static final int PROXIED_AGENT_PORT = 8483;
+    private static final int PROXIED_PEER_PORT = 8484;
     /** Lengthens each protocol step, so that a fault can fall within it. */
     private static final Duration NETWORK_DELAY = Duration.ofMillis(10);
 
     private final LocalCluster cluster;
     private final Optional<S3Server> store;
     private final Map<ServiceProcess, TcpProxy> agentProxies = new HashMap<>();
+    private final Map<ServiceProcess, TcpProxy> peerProxies = new HashMap<>();
     private final Map<ServiceProcess, TcpProxy> storeProxies = new HashMap<>();
 
     /** {@code store} is empty for a directory repository. */
@@ -41,6 +43,9 @@ public final class FaultInjector implements AutoCloseable {
             agent.putConfig("agent.port", PROXIED_AGENT_PORT);
             agentProxies.put(
                     agent, createProxy(agent, ServiceProcess.AGENT_PORT, agent.getAddress(), PROXIED_AGENT_PORT));
+            agent.putConfig("agent.peer_port", PROXIED_PEER_PORT);
+            agent.putConfig("agent.broadcast_peer_port", ServiceProcess.PEER_PORT);
+            peerProxies.put(agent, createProxy(agent, ServiceProcess.PEER_PORT, agent.getAddress(), PROXIED_PEER_PORT));
         }
         store.map(S3Server::getEndpoint)
                 .ifPresent(endpoint -> Stream.concat(cluster.getAgents().stream(), cluster.getManagers().stream())
@@ -53,8 +58,10 @@ public final class FaultInjector implements AutoCloseable {
                         }));
     }
 
+    /** Returns the faults that affect a backup. */
     List<Fault.Kind> getSupportedKinds() {
         return Stream.of(Fault.Kind.values())
+                .filter(kind -> kind != Fault.Kind.PARTITION_AGENT_FROM_PEERS)
                 .filter(kind -> store.isPresent() || !kind.requiresS3())
                 .toList();
     }
@@ -63,6 +70,18 @@ public final class FaultInjector implements AutoCloseable {
     long getMessageCount() {
         return agentProxies.values().stream()
                 .mapToLong(TcpProxy::getBufferCount)
+                .sum();
+    }
+
+    /** Returns the proxy through which the other agents reach an agent. */
+    public TcpProxy getPeerProxy(ServiceProcess agent) {
+        return requireNonNull(peerProxies.get(agent));
+    }
+
+    /** Returns the bytes that the S3 server has sent to all agents. */
+    public long sumAgentDownloadBytes() {
+        return cluster.getAgents().stream()
+                .mapToLong(agent -> requireNonNull(storeProxies.get(agent)).getDownloadedBytes())
                 .sum();
     }
 
@@ -85,6 +104,7 @@ public final class FaultInjector implements AutoCloseable {
             case PARTITION_AGENT_FROM_MANAGERS ->
                 blockProxy(requireNonNull(agentProxies.get(cluster.getAgent(number))));
             case PARTITION_AGENT_FROM_STORE -> blockProxy(requireNonNull(storeProxies.get(cluster.getAgent(number))));
+            case PARTITION_AGENT_FROM_PEERS -> blockProxy(requireNonNull(peerProxies.get(cluster.getAgent(number))));
             case FILL_AGENT_DISK -> failFileWrites(cluster.getAgent(number));
             case KILL_MANAGER -> killProcess(cluster.getManager(number));
             case PAUSE_MANAGER -> pauseProcess(cluster.getManager(number));
@@ -100,6 +120,7 @@ public final class FaultInjector implements AutoCloseable {
     @Override
     public void close() {
         agentProxies.values().forEach(TcpProxy::close);
+        peerProxies.values().forEach(TcpProxy::close);
         storeProxies.values().forEach(TcpProxy::close);
     }
 

@@ -17,6 +17,7 @@ record RestoreFault(Fault fault, Scope scope) {
                 Kind.PAUSE_NODE,
                 Kind.PARTITION_NODE,
                 Kind.PAUSE_AGENT,
+                Kind.PARTITION_AGENT_FROM_PEERS,
                 Kind.KILL_MANAGER,
                 Kind.PAUSE_MANAGER),
         /** From a random step for the round's duration. */
@@ -29,6 +30,7 @@ record RestoreFault(Fault fault, Scope scope) {
                 Kind.REPLACE_AGENT_STATE,
                 Kind.PARTITION_AGENT_FROM_MANAGERS,
                 Kind.PARTITION_AGENT_FROM_STORE,
+                Kind.PARTITION_AGENT_FROM_PEERS,
                 Kind.KILL_MANAGER,
                 Kind.PAUSE_MANAGER,
                 Kind.PARTITION_MANAGER_FROM_STORE,

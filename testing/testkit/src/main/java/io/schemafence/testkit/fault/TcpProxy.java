@@ -36,8 +36,10 @@ public final class TcpProxy implements AutoCloseable {
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final AtomicLong bufferCount = new AtomicLong();
     private final AtomicLong uploadedBytes = new AtomicLong();
+    private final AtomicLong downloadedBytes = new AtomicLong();
     private final RateLimiter uploadLimiter = RateLimiter.create(Double.MAX_VALUE);
     private boolean blocked;
+    private long blockingDownloadBytes = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
     private volatile Supplier<Duration> responseDelay = () -> Duration.ZERO;
 
@@ -59,7 +61,26 @@ public final class TcpProxy implements AutoCloseable {
 
     public synchronized void setBlocked(boolean value) {
         blocked = value;
+        blockingDownloadBytes = Long.MAX_VALUE;
         notifyAll();
+    }
+
+    /** Blocks once the target has sent {@code byteCount} more bytes, unless {@link #setBlocked} is called first. */
+    public synchronized void blockAfterDownload(long byteCount) {
+        blockingDownloadBytes = downloadedBytes.get() + byteCount;
+    }
+
+    public synchronized boolean isBlocked() {
+        return blocked;
+    }
+
+    /** Returns the number of bytes that the target has sent. */
+    public long getDownloadedBytes() {
+        return downloadedBytes.get();
+    }
+
+    private synchronized void countDownload(int byteCount) {
+        blocked |= downloadedBytes.addAndGet(byteCount) >= blockingDownloadBytes;
     }
 
     /** Delays each forwarded buffer of at most 64 KiB. */
@@ -120,6 +141,7 @@ public final class TcpProxy implements AutoCloseable {
                 admitUpload(byteCount);
             }));
             startThread(() -> copyBytes(server, client, byteCount -> {
+                        countDownload(byteCount);
                         if (awaitsResponse.getAndSet(false)) {
                             Uninterruptibles.sleepUninterruptibly(responseDelay.get());
                         }

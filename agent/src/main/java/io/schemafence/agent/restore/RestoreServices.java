@@ -1,0 +1,22 @@
+package io.schemafence.agent.restore;
+
+import io.schemafence.agent.rate.RateGovernor;
+import io.schemafence.agent.restore.peer.PeerChannels;
+import io.schemafence.agent.restore.peer.PeerListener;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/**
+ * What the restores of a node share.
+ *
+ * @param prefetchPermits one for each byte of the fragments that wait in the heap for their merges
+ */
+record RestoreServices(
+        StagingClient plugin,
+        StagingResources resources,
+        RateGovernor governor,
+        DiskReservations reservations,
+        Executor manifestReaders,
+        PeerListener listener,
+        PeerChannels channels,
+        Semaphore prefetchPermits) {}
