@@ -12,6 +12,7 @@ import io.schemafence.protocol.agent.ImportTablesRequest;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.agent.TableMapping;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -135,7 +136,7 @@ final class RestoreJob implements Closeable {
     /** Stops the job and keeps its staging area. */
     @Override
     public void close() throws IOException {
-        state.markFailed("The agent has stopped " + restoreId, true);
+        state.markFailed("The agent has stopped " + restoreId, AgentException.Kind.NODE_UNAVAILABLE);
         for (ExecutorService executor : List.of(staging, imports)) {
             executor.shutdownNow();
         }
@@ -225,9 +226,7 @@ final class RestoreJob implements Closeable {
         if (!state.hasFailed()) {
             LOG.error("{} has failed on this node", restoreId, failure);
         }
-        state.markFailed(
-                CallErrors.describeFailure(failure),
-                CallErrors.classifyFailure(failure).isOutage());
+        state.markFailed(CallErrors.describeFailure(failure), CallErrors.classifyFailure(failure));
     }
 
     private interface Step {

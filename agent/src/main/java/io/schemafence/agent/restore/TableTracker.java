@@ -3,6 +3,7 @@ package io.schemafence.agent.restore;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.agent.AwaitRestoreRequest.Milestone;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -85,7 +86,7 @@ final class TableTracker {
         if (release.fillingRestoreId().isPresent()) {
             markRejected(release.targetId(), reason);
         } else {
-            markFailed(reason, false);
+            markFailed(reason, AgentException.Kind.REFUSED);
         }
     }
 
@@ -117,9 +118,11 @@ final class TableTracker {
     }
 
     /** Keeps the first failure. */
-    synchronized void markFailed(String message, boolean retryable) {
+    synchronized void markFailed(String message, AgentException.Kind kind) {
         if (!hasFailed()) {
-            progress.setFailure(message).setRetryable(retryable);
+            progress.setFailure(message)
+                    .setRetryable(kind.isOutage())
+                    .setStoreDenied(kind == AgentException.Kind.STORE_DENIED);
             notifyAll();
         }
     }

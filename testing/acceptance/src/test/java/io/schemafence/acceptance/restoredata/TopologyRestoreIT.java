@@ -248,8 +248,7 @@ class TopologyRestoreIT {
     }
 
     /** Gives each node tokens derived from the seed, and makes a coordinator read its own replica. */
-    private static ClusterSettings.Builder configureRing(
-            ClusterSettings.Builder settings, int nodeCount, int tokenSeed) {
+    static ClusterSettings.Builder configureRing(ClusterSettings.Builder settings, int nodeCount, int tokenSeed) {
         return settings.nodeCount(nodeCount)
                 .cmsCount(1)
                 .configureNodes(TableRows::extendTimeouts)
