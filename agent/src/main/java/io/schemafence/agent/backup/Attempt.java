@@ -210,9 +210,7 @@ final class Attempt {
                     .addAllIncludes(request.getIncludesList())
                     .addAllExcludes(request.getExcludesList())
                     .setExcludesOtherCase(request.getExcludesOtherCase());
-            plan.findCutRequest()
-                    .ifPresent(cut -> snapshotRequest.setCut(cut.toBuilder().setMaxPinBytes(request.getMaxPinBytes())));
-            NodeSnapshot snapshot = context.snapshots().createSnapshot(scope.hostId(), snapshotRequest);
+            NodeSnapshot snapshot = plan.createSnapshot(context.snapshots(), snapshotRequest, request.getMaxPinBytes());
             pinned.complete(snapshot);
             long pinnedMillis = age.elapsed().toMillis();
             plan.prepareUpload(snapshot.pinned());

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 record BaseContext(
         StoredLog log,
         StoredBases bases,
+        BaseRegistry registry,
         SnapshotClient snapshots,
         Uploader uploader,
         RateGovernor governor,

@@ -43,7 +43,6 @@ public final class ContinuousBackup {
 
     private final BaseContext context;
     private final BaseRefresher refresher;
-    private final TableSurveyCache surveys;
     private final Stopwatch sinceConfiguration;
     private volatile long lastBackupNanos;
 
@@ -59,9 +58,8 @@ public final class ContinuousBackup {
         sinceConfiguration = Stopwatch.createStarted(ticker);
         lastBackupNanos = ticker.read();
         StoredBases bases = new StoredBases(log, new BaseCheckpoint(directory, uploader.getSegmentCache()));
-        context = new BaseContext(log, bases, snapshots, uploader, governor, executor, ticker);
+        context = new BaseContext(log, bases, new BaseRegistry(), snapshots, uploader, governor, executor, ticker);
         refresher = new BaseRefresher(context);
-        surveys = new TableSurveyCache(context);
     }
 
     /** Calls {@link #applyConfiguration}, and returns the current status. */
@@ -81,9 +79,8 @@ public final class ContinuousBackup {
                     .setUploadedBaseBytes(refresher.getUploadedBytes())
                     .setLateBaseCount(refresher.countLateBases());
             // A call that only reads the status is not periodic.
-            (request.getCatalogPosition() < 0 ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease))
-                    .ifPresent(survey -> status.setBaseCount(
-                                    survey.listValidBases().size())
+            TableSurvey.read(lease, context, request.getCatalogPosition() < 0)
+                    .ifPresent(survey -> status.setBaseCount(survey.countValidBases())
                             .setExtendedTableCount(survey.listExtendedTables().size())
                             .addAllFallbacks(survey.fallbacks().getSummariesList()));
             return ConfigureLogResponse.newBuilder()
@@ -104,6 +101,11 @@ public final class ContinuousBackup {
             throw new AgentException(
                     AgentException.Kind.REFUSED, "the recovery point has not pinned the session of the node's log");
         }
+        if (scope.isStartUnconfirmed() && !isLogPinned) {
+            // The cut would pin every table, and replace each base.
+            throw new AgentException(
+                    AgentException.Kind.FAILED, "the backup has not pinned the session of the node's log");
+        }
         if (!scope.isPoint()) {
             recordRunningBackup();
         }
@@ -112,7 +114,7 @@ public final class ContinuousBackup {
 
     /** Returns the task that stores what is due of {@code kind}. Each kind needs exactly one. */
     public BackgroundTasks.Iteration createRefreshTask(RefreshKind kind) {
-        return new RefreshTask(kind, context, refresher, surveys)::refreshTables;
+        return new RefreshTask(kind, context, refresher)::refreshTables;
     }
 
     /** Returns whether a cut would be slow because of a gap that background work will close. It makes no call. */

@@ -1,7 +1,5 @@
 package io.schemafence.agent.base;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -11,6 +9,8 @@ import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.UsableObjects;
+import io.schemafence.agent.source.NodeSnapshot;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.upload.BaseEntries;
 import io.schemafence.agent.upload.UploadCounters;
@@ -20,14 +20,13 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.LogPosition;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -75,24 +74,26 @@ final class CutPlan implements SnapshotPlan {
     }
 
     @Override
-    public Optional<CutRequest> findCutRequest() {
-        if (scope.isPoint() && lease.findRuns().isEmpty()) {
+    public NodeSnapshot createSnapshot(
+            SnapshotClient snapshots, CreateSnapshotRequest.Builder request, long maxPinBytes) throws IOException {
+        if (lease.findRuns().isPresent()) {
+            return context.registry()
+                    .callWithBases(
+                            offered,
+                            cut -> snapshots.createSnapshot(
+                                    scope.hostId(),
+                                    request.setCut(cut.setPoint(scope.isPoint()).setMaxPinBytes(maxPinBytes))));
+        } else if (scope.isPoint()) {
             throw new AgentException(AgentException.Kind.REFUSED, "the node stores no log");
         }
-        return lease.findRuns()
-                .map(unused -> offered.createCutRequest().toBuilder()
-                        .setPoint(scope.isPoint())
-                        .build());
+        return snapshots.createSnapshot(scope.hostId(), request);
     }
 
     @Override
     public void prepareUpload(PinnedSnapshot snapshot) throws ExecutionException, InterruptedException {
         CutResult result = snapshot.getCutResult();
-        Set<TableId> reusedIds = parseTableIds(result.getReusedTableIdsList());
-        reused = offered.selectTables(reusedIds);
-        checkState(
-                reused.listBases().size() == reusedIds.size(), "the plugin reused a base that the agent did not offer");
-        if (!reusedIds.isEmpty()) {
+        reused = offered.selectReusedTables(result);
+        if (reused.countBases() > 0) {
             runs = context.executor()
                     .submit(() -> lease.findRuns().orElseThrow().awaitRuns(result.getCut()));
         }
@@ -100,8 +101,8 @@ final class CutPlan implements SnapshotPlan {
                 .log(
                         "Backup {}: uses bases and the log for {} of {} tables; the others fall back for {}",
                         scope.writerId(),
-                        reusedIds.size(),
-                        snapshot.getTableIdsCount(),
+                        reused.countBases(),
+                        reused.countBases() + snapshot.getTableIdsCount() - result.getReusedTableIdsCount(),
                         Lists.transform(
                                 result.getFallbacksList(),
                                 summary -> summary.getCause() + "=" + summary.getTableCount()));
@@ -165,8 +166,10 @@ final class CutPlan implements SnapshotPlan {
             throw discardBases(positions.keySet(), "the log was stored under a session that the backup has not pinned");
         }
         Set<TableId> incompleteIds = Set.copyOf(Maps.filterEntries(
-                        positions,
-                        base -> lease.findRuns().orElseThrow().lacksUpdateAfter(base.getKey(), base.getValue()))
+                        lease.findRuns().orElseThrow().listSkippedUpdates(),
+                        update -> reused.findBase(update.getKey())
+                                .filter(base -> update.getValue().value() > base.getReplayFrom())
+                                .isPresent())
                 .keySet());
         if (!incompleteIds.isEmpty()) {
             throw discardBases(incompleteIds, "an update is too large for the log");
@@ -179,9 +182,10 @@ final class CutPlan implements SnapshotPlan {
     }
 
     private AgentException discardBases(Set<TableId> tableIds, String reason) {
-        if (scope.isPoint()) {
-            // A session can open during a point, and the bases then still serve the next one.
-            return new AgentException(AgentException.Kind.REFUSED, reason);
+        if (scope.isPoint() || scope.isStartUnconfirmed()) {
+            // A session can have opened since the pins were chosen, and the bases then still serve the next attempt.
+            return new AgentException(
+                    scope.isPoint() ? AgentException.Kind.REFUSED : AgentException.Kind.FAILED, reason);
         }
         lease.saveState(lease.getState().discardBases(tableIds));
         return new AgentException(

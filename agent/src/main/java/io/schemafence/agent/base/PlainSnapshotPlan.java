@@ -4,15 +4,16 @@ import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.reuse.ReuseIndex;
 import io.schemafence.agent.reuse.ReuseScope;
 import io.schemafence.agent.reuse.SavedObjects;
+import io.schemafence.agent.source.NodeSnapshot;
+import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.agent.source.SnapshotSource;
 import io.schemafence.agent.upload.BaseEntries;
 import io.schemafence.agent.upload.UploadCounters;
 import io.schemafence.agent.upload.UploadResult;
 import io.schemafence.agent.upload.Uploader;
-import io.schemafence.protocol.log.CutRequest;
+import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -31,8 +32,9 @@ public final class PlainSnapshotPlan implements SnapshotPlan {
     }
 
     @Override
-    public Optional<CutRequest> findCutRequest() {
-        return Optional.empty();
+    public NodeSnapshot createSnapshot(
+            SnapshotClient snapshots, CreateSnapshotRequest.Builder request, long maxPinBytes) throws IOException {
+        return snapshots.createSnapshot(scope.hostId(), request);
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.schemafence.agent.rate.RequiredRate;
@@ -156,8 +155,9 @@ final class Refresh {
             Duration pinnedTime = age.elapsed();
             ReuseIndex reuseIndex = context.uploader().loadReuseIndex(scope, lease.listObjects());
 
-            Set<TableId> reusedIds =
-                    Set.copyOf(Lists.transform(snapshot.getCutResult().getReusedTableIdsList(), TableId::fromBytes));
+            Set<TableId> reusedIds = offered.selectReusedTables(snapshot.getCutResult())
+                    .listBases()
+                    .keySet();
             // The other tables' entries take part, so that their segments are merged here and not at a cut.
             SavedState retained =
                     state.removeTables(Sets.difference(tableIds, reusedIds).immutableCopy());

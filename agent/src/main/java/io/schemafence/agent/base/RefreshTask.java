@@ -20,7 +20,6 @@ final class RefreshTask {
     private final RefreshKind kind;
     private final BaseContext context;
     private final BaseRefresher refresher;
-    private final TableSurveyCache surveys;
     private final RefreshBatches batches;
     private final RefreshDeadlines deadlines;
     private final RefreshBackoff backoff = new RefreshBackoff();
@@ -31,12 +30,11 @@ final class RefreshTask {
 
     private long nextPassNanos;
 
-    RefreshTask(RefreshKind kind, BaseContext context, BaseRefresher refresher, TableSurveyCache surveys) {
+    RefreshTask(RefreshKind kind, BaseContext context, BaseRefresher refresher) {
         this.kind = kind;
         this.context = context;
         this.refresher = refresher;
         deadlines = refresher.getDeadlines(kind);
-        this.surveys = surveys;
         // One snapshot of all ineligible tables shows whether any has a new SSTable.
         batches = new RefreshBatches(kind == RefreshKind.INELIGIBLE_TABLES ? Integer.MAX_VALUE : MAX_BATCH_TABLE_COUNT);
     }
@@ -48,7 +46,7 @@ final class RefreshTask {
         Optional<TableSurvey> found = configuration.getSessionId().isEmpty() ? Optional.empty() : surveyTables(maxAge);
         if (found.isEmpty()) {
             deadlines.clearTables();
-            return TableSurveyCache.computePollInterval(SavedState.EMPTY);
+            return TableSurvey.MIN_POLL_INTERVAL;
         }
         TableSurvey survey = found.get();
         Duration timeout = RefreshPolicy.computeUploadTimeout(kind, maxAge);
@@ -62,20 +60,17 @@ final class RefreshTask {
                         maxAge);
             case EXPIRING_BASES -> storeBases(survey, survey.listExpiringTables(), maxAge);
             case ADDED_SSTABLES ->
-                Comparators.max(computePollInterval(survey), storeAddedSstables(survey.listExtendedTables(), timeout));
+                Comparators.max(
+                        survey.computePollInterval(kind), storeAddedSstables(survey.listExtendedTables(), timeout));
             case INELIGIBLE_TABLES ->
-                Comparators.max(computePollInterval(survey), storeSstables(survey.listIneligibleTables(), timeout));
+                Comparators.max(
+                        survey.computePollInterval(kind), storeSstables(survey.listIneligibleTables(), timeout));
         };
-    }
-
-    private static Duration computePollInterval(TableSurvey survey) {
-        return TableSurveyCache.computePollInterval(survey.state());
     }
 
     private Optional<TableSurvey> surveyTables(Duration maxAge) {
         try (StoredBases.Lease lease = context.bases().leaseBases()) {
-            Optional<TableSurvey> survey =
-                    kind == RefreshKind.MISSING_BASES ? surveys.readSurvey(lease) : surveys.getRecentSurvey(lease);
+            Optional<TableSurvey> survey = TableSurvey.read(lease, context, false);
             survey.ifPresent(found -> lease.saveState(found.pruneState(maxAge)));
             return survey;
         }
@@ -90,12 +85,12 @@ final class RefreshTask {
                 batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
         try {
             if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
-                return computePollInterval(survey);
+                return survey.computePollInterval(kind);
             }
             deadlines.recordStoredTables(batch);
             backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
             readyIds.removeAll(Set.copyOf(batch));
-            return readyIds.isEmpty() ? computePollInterval(survey) : Duration.ZERO;
+            return readyIds.isEmpty() ? survey.computePollInterval(kind) : Duration.ZERO;
         } finally {
             if (kind == RefreshKind.MISSING_BASES && batches.areAllFailing(readyIds)) {
                 refresher.recordFirstBases(survey.state().logId());

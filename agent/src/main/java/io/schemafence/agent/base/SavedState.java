@@ -1,5 +1,7 @@
 package io.schemafence.agent.base;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -87,6 +89,21 @@ record SavedState(String logId, EntrySet entries) {
                 result.getBaseEntriesList());
     }
 
+    /** Returns the tables whose bases a snapshot uses, to which this state was offered. */
+    SavedState selectReusedTables(CutResult result) {
+        SavedState reused = result.getReusedTableCount() == 0
+                ? new SavedState(logId, EntrySet.EMPTY)
+                : removeTables(parseTableIds(result.getUnusedBaseTableIdsList()))
+                        .selectTablesWithBase();
+        checkState(
+                reused.countBases() == result.getReusedTableCount(),
+                "the plugin has reused %s bases, but %s of the offered ones remain",
+                result.getReusedTableCount(),
+                reused.countBases());
+        return reused;
+    }
+
+    /** Returns a request that lists every base, and registers no version. */
     CutRequest createCutRequest() {
         CutRequest.Builder request = CutRequest.newBuilder().setLogId(logId);
         listBases()
@@ -109,7 +126,7 @@ record SavedState(String logId, EntrySet entries) {
     }
 
     /** Removes the tables that have no base. */
-    SavedState selectTablesWithBase() {
+    private SavedState selectTablesWithBase() {
         return removeTables(listTablesWithoutBase());
     }
 

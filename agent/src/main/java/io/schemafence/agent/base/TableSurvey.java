@@ -3,14 +3,13 @@ package io.schemafence.agent.base;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.schemafence.agent.source.SnapshotClient;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,32 +18,58 @@ import java.util.function.Predicate;
 
 /** A {@code state}, and the plugin's answer on the tables for which a cut would not use it. */
 record TableSurvey(SavedState state, FallbackTables fallbacks) {
-    /** Returns empty unless the node's log is the one that is being stored. */
-    static Optional<TableSurvey> read(StoredBases.Lease lease, SnapshotClient snapshots) {
+    static final Duration MIN_POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(1);
+
+    /** Returns empty unless the node's log is the one that is being stored. See {@code CutRequest.polls_all_tables}. */
+    static Optional<TableSurvey> read(StoredBases.Lease lease, BaseContext context, boolean pollsAllTables) {
         SavedState state = lease.getState();
         return lease.findRuns()
-                .flatMap(runs -> snapshots.listFallbackTables(state.createCutRequest()))
+                .flatMap(runs -> context.registry()
+                        .callWithBases(
+                                state,
+                                request -> context.snapshots()
+                                        .listFallbackTables(request.setPollsAllTables(pollsAllTables)
+                                                .build())))
                 .filter(fallbacks -> fallbacks.getEnd().getLogId().equals(state.logId()))
                 .map(fallbacks -> new TableSurvey(state, fallbacks));
     }
 
+    /** Returns the time between the surveys of a task. Only a missing base is urgent, and a renewal considers every base. */
+    Duration computePollInterval(RefreshKind kind) {
+        int tableCount = kind == RefreshKind.MISSING_BASES
+                ? fallbacks.getExaminedTableCount()
+                : Math.max(fallbacks.getExaminedTableCount(), state.countBases());
+        return MIN_POLL_INTERVAL.plus(POLL_INTERVAL_PER_TABLE.multipliedBy(tableCount));
+    }
+
+    int countValidBases() {
+        return selectValidBases().countBases();
+    }
+
+    /** Costs a step for each base. */
     Map<TableId, TableBase> listValidBases() {
-        Map<TableId, TableBase> bases = new HashMap<>(state.listBases());
-        listTables(cause -> true).forEach(bases::remove);
-        fallbacks.getAbsentTableIdsList().forEach(id -> bases.remove(TableId.fromBytes(id)));
-        return bases;
+        return Map.copyOf(selectValidBases().listBases());
+    }
+
+    private SavedState selectValidBases() {
+        Set<TableId> invalidIds = new HashSet<>(listTables(cause -> true));
+        fallbacks.getAbsentTableIdsList().forEach(id -> invalidIds.add(TableId.fromBytes(id)));
+        return state.discardBases(invalidIds);
     }
 
     /** Returns the state without its invalid and expired bases, and without the tables that are dropped or not selected. */
     SavedState pruneState(Duration maxAge) {
-        Map<TableId, TableBase> valid = listValidBases();
+        SavedState valid = selectValidBases();
         Set<TableId> fallbackIds = Set.copyOf(listTables(cause -> cause != FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
-        return state.selectTables(Sets.union(valid.keySet(), fallbackIds).immutableCopy())
-                .discardBases(Set.copyOf(Maps.filterKeys(
-                                state.listBases(),
-                                tableId -> !valid.containsKey(tableId)
-                                        || RefreshPolicy.isExpired(valid.get(tableId), getNanos(), maxAge))
-                        .keySet()));
+        SavedState pruned = valid.removeTables(
+                Sets.difference(valid.listTablesWithoutBase(), fallbackIds).immutableCopy());
+        Predicate<TableBase> isExpired = base -> RefreshPolicy.isExpired(base, getNanos(), maxAge);
+        return pruned.findOldestBase().filter(isExpired).isEmpty()
+                ? pruned
+                : pruned.discardBases(Set.copyOf(
+                        Maps.filterValues(pruned.listBases(), isExpired::test).keySet()));
     }
 
     List<TableId> listTablesWithoutBase() {

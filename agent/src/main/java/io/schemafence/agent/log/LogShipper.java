@@ -1,6 +1,7 @@
 package io.schemafence.agent.log;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.id.TableId;
@@ -219,8 +220,8 @@ public final class LogShipper implements StoredLog {
         }
 
         @Override
-        public boolean lacksUpdateAfter(TableId tableId, LogPosition position) {
-            return log.skippedPositions().getOrDefault(tableId, 0L) > position.value();
+        public Map<TableId, LogPosition> listSkippedUpdates() {
+            return Maps.transformValues(log.skippedPositions(), LogPosition::new);
         }
 
         @Override

@@ -36,8 +36,8 @@ public interface StoredLog {
          */
         List<StoredRun> awaitRuns(LogCut cut) throws IOException, InterruptedException;
 
-        /** After {@link #awaitRuns}, returns whether the runs lack an oversized update of {@code tableId} after {@code position}. */
-        boolean lacksUpdateAfter(TableId tableId, LogPosition position);
+        /** After {@link #awaitRuns}, returns the position of each table's last oversized update, which the runs lack. */
+        Map<TableId, LogPosition> listSkippedUpdates();
 
         @Override
         void close();

@@ -9,7 +9,6 @@ import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.FallbackTables;
-import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
@@ -26,11 +25,9 @@ import io.schemafence.protocol.plugin.SnapshotAttemptRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,22 +75,7 @@ public final class SnapshotClient {
                                 minFreeBytes.isPresent() ? minFreeBytes.getAsLong() : computeDefaultFloor(node))
                         .build(),
                 SNAPSHOT_TIMEOUT);
-        return new NodeSnapshot(addUnchangedTables(pinned, request.getCut()), node);
-    }
-
-    /** Lists the reused tables that the plugin has omitted. */
-    private static PinnedSnapshot addUnchangedTables(PinnedSnapshot pinned, CutRequest request) {
-        if (!pinned.hasCutResult() || pinned.getCutResult().getReusedTableCount() == 0) {
-            return pinned;
-        }
-        Set<ByteString> listedIds = new HashSet<>(pinned.getTableIdsList());
-        listedIds.addAll(pinned.getCutResult().getUnusedBaseTableIdsList());
-        PinnedSnapshot.Builder complete = pinned.toBuilder();
-        request.getKnownBasesList().stream()
-                .map(KnownBase::getTableId)
-                .filter(id -> !listedIds.contains(id))
-                .forEach(id -> complete.addTableIds(id).getCutResultBuilder().addReusedTableIds(id));
-        return complete.build();
+        return new NodeSnapshot(pinned, node);
     }
 
     /** Returns empty if the node does not answer. */

@@ -249,6 +249,22 @@ final class BaseFixture implements AutoCloseable {
         }
     }
 
+    /** Runs the first attempt of a backup whose start record is not stored yet, and whose pins have {@code sessionId}. */
+    void cutUnconfirmed(String sessionId) throws Exception {
+        var unused = runAttempt(
+                new ReuseScope(
+                        ModelNode.HOST_ID,
+                        BackupId.generate(Instant.EPOCH, random),
+                        List.copyOf(configuration.getBaseManifestsList()),
+                        List.of(new SessionId(sessionId)),
+                        Set.of(),
+                        Duration.ZERO,
+                        true,
+                        false,
+                        new SessionId(sessionId)),
+                node.tables);
+    }
+
     /** Deletes every object that neither the last backup, a failed one nor an open session protects. */
     void cleanUp() {
         ReferencedObjects referenced = new ReferencedObjects();
@@ -306,9 +322,7 @@ final class BaseFixture implements AutoCloseable {
     private PinnedSnapshot prepareUpload(SnapshotPlan plan, List<ModelNode.Table> tables) throws Exception {
         CreateSnapshotRequest.Builder request = CreateSnapshotRequest.newBuilder();
         tables.forEach(table -> request.addIncludes(table.id.toString()));
-        plan.findCutRequest().ifPresent(request::setCut);
-        PinnedSnapshot pinned =
-                snapshots.createSnapshot(ModelNode.HOST_ID, request).pinned();
+        PinnedSnapshot pinned = plan.createSnapshot(snapshots, request, 0).pinned();
         plan.prepareUpload(pinned);
         return pinned;
     }

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.schemafence.agent.log.RunObjects;
 import io.schemafence.agent.log.StoredLog;
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.PackCopy;
 import io.schemafence.protocol.id.HostId;
@@ -273,13 +274,55 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void tasksAndStatusShareOneSurvey() {
-        node.surveyCount.set(0);
-
-        fixture.refreshAfter(SHORT_INTERVAL);
+    void cutsAndSurveysSendOnlyChangedBasesUnlessThePluginHasForgottenThem() throws Exception {
         fixture.configureAgent();
+        node.listedBaseCount.set(0);
+        fixture.refreshAfter(SHORT_INTERVAL);
+        assertNextBackupUsesBothBases();
+        assertThat(node.listedBaseCount).hasValue(0);
 
-        assertThat(node.surveyCount).hasValue(1);
+        node.second.truncateRows();
+        fixture.refreshAfter(SHORT_INTERVAL);
+        assertNextBackupUsesBothBases();
+        assertThat(node.listedBaseCount).hasValue(1);
+
+        node.versions.clear();
+        assertThat(fixture.backUp().attemptCount()).isOne();
+        assertThat(node.listedBaseCount).hasValue(3);
+    }
+
+    @Test
+    void baseThatIsStoredAfterTheCutIsNotInItsManifest() throws Exception {
+        long replayFrom = findReplayPosition(fixture.backUp());
+        node.afterSnapshot.set(() -> assertThatCode(() -> {
+                    node.first.endGeneration();
+                    fixture.takePoint();
+                })
+                .doesNotThrowAnyException());
+        assertThat(findReplayPosition(fixture.backUp())).isEqualTo(replayFrom);
+        assertThat(findReplayPosition(fixture.backUp())).isGreaterThan(replayFrom);
+    }
+
+    private long findReplayPosition(BaseFixture.Backup backup) {
+        return Iterables.find(fixture.listEntries(backup.manifest(), node.first), DataEntry::hasBase)
+                .getBase()
+                .getReplayFrom();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sessionThatOpensBeforeTheStartRecordCostsNoBase(boolean opensBeforeCut) throws Exception {
+        String pinnedSession = fixture.configuration.getSessionId();
+        node.first.writeRow();
+        if (opensBeforeCut) {
+            fixture.openSession();
+        } else {
+            node.afterSnapshot.set(fixture::openSession);
+        }
+        assertThatThrownBy(() -> fixture.cutUnconfirmed(pinnedSession)).hasMessageContaining("has not pinned");
+        BaseFixture.Backup backup = fixture.backUp();
+        assertThat(fixture.listLogTables(backup)).containsExactly(node.first, node.second);
+        assertThat(backup.attemptCount()).isOne();
     }
 
     @Test

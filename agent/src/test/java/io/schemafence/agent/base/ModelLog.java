@@ -190,9 +190,11 @@ final class ModelLog implements StoredLog {
         }
 
         @Override
-        public boolean lacksUpdateAfter(TableId tableId, LogPosition position) {
+        public Map<TableId, LogPosition> listSkippedUpdates() {
             synchronized (ModelLog.this) {
-                return skippedRecords.tailMap(position.value(), false).containsValue(tableId);
+                Map<TableId, LogPosition> updates = new HashMap<>();
+                skippedRecords.forEach((position, tableId) -> updates.put(tableId, new LogPosition(position)));
+                return updates;
             }
         }
 

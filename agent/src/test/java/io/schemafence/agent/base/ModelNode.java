@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.TableBase;
@@ -16,14 +17,15 @@ import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
-import io.schemafence.protocol.log.KnownBase;
 import io.schemafence.protocol.plugin.BackupProtocol;
+import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.PinnedEntries;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PinnedSstable;
+import io.schemafence.protocol.plugin.PluginException;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.protocol.plugin.SnapshotEntriesRequest;
 import java.io.IOException;
@@ -33,7 +35,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,7 +62,11 @@ final class ModelNode {
     /** A snapshot that pins one of these tables fails. */
     final Set<Table> failingTables = ConcurrentHashMap.newKeySet();
 
-    final AtomicInteger surveyCount = new AtomicInteger();
+    /** The bases that requests have listed. */
+    final AtomicInteger listedBaseCount = new AtomicInteger();
+
+    /** The registered bases, by version. */
+    final Map<Long, Map<ByteString, TableBase>> versions = new ConcurrentHashMap<>();
 
     /** The base of each of these tables is reported as about to expire. */
     final Set<Table> expiringTables = ConcurrentHashMap.newKeySet();
@@ -111,6 +119,12 @@ final class ModelNode {
             releaseAddedSstables();
         }
 
+        /** Invalidates the base and keeps the rows, as a cleanup does. */
+        void endGeneration() {
+            generation++;
+            releaseAddedSstables();
+        }
+
         void releaseAddedSstables() {
             addedHandles.clear();
         }
@@ -156,17 +170,16 @@ final class ModelNode {
                             .padToLong()));
         }
 
-        private Optional<TableBase> findValidBase(CutRequest request) {
-            return request.getKnownBasesList().stream()
-                    .filter(known -> known.getTableId().equals(id.toBytes()))
-                    .map(KnownBase::getBase)
-                    .filter(base -> generation - base.getGeneration() <= addedHandles.size())
-                    .findAny();
+        private Optional<TableBase> findValidBase(Map<ByteString, TableBase> bases) {
+            return Optional.ofNullable(bases.get(id.toBytes()))
+                    .filter(base -> generation - base.getGeneration() <= addedHandles.size());
         }
 
         private void extendBase(TableBase base, PinnedSnapshot.Builder snapshot, CutResult.Builder result) {
             int count = (int) (generation - base.getGeneration());
             if (count > 0) {
+                snapshot.addTableIds(id.toBytes());
+                result.addReusedTableIds(id.toBytes());
                 snapshot.addAllHandles(Lists.reverse(addedHandles).subList(omitsAddedSstable ? 1 : 0, count));
                 result.addBaseEntries(describeBase(this).toBuilder()
                         .setBase(base.toBuilder()
@@ -193,8 +206,22 @@ final class ModelNode {
         return methods;
     }
 
+    private Map<ByteString, TableBase> registerBases(CutRequest request) {
+        long previous = request.getPreviousBaseVersion();
+        if (previous != 0 && !versions.containsKey(previous)) {
+            throw new PluginException(CallStatus.Code.ABORTED, "unknown version " + previous);
+        }
+        Map<ByteString, TableBase> bases = new HashMap<>(previous == 0 ? Map.of() : versions.get(previous));
+        request.getRemovedTableIdsList().forEach(bases::remove);
+        request.getKnownBasesList().forEach(known -> bases.put(known.getTableId(), known.getBase()));
+        listedBaseCount.addAndGet(request.getKnownBasesCount());
+        versions.put(request.getBaseVersion(), Map.copyOf(bases));
+        return bases;
+    }
+
     /** The includes are table IDs. */
     private PinnedSnapshot createSnapshot(CreateSnapshotRequest request) {
+        Map<ByteString, TableBase> unusedBases = registerBases(request.getCut());
         PinnedSnapshot.Builder snapshot =
                 PinnedSnapshot.newBuilder().setInstanceId("instance").setReady(true);
         boolean isCut = request.getCut().getLogId().equals(log.getEnd().getLogId());
@@ -202,17 +229,19 @@ final class ModelNode {
         for (Table table : tables) {
             if (request.getIncludesList().contains(table.id.toString())
                     || request.getCut().getRefreshTableIdsList().contains(table.id.toBytes())) {
-                snapshot.addTableIds(table.id.toBytes());
-                Optional<TableBase> base = table.findValidBase(request.getCut());
+                Optional<TableBase> base = table.findValidBase(unusedBases);
                 if (isCut && base.isPresent()) {
                     table.extendBase(base.get(), snapshot, result);
-                    result.addReusedTableIds(table.id.toBytes());
+                    result.setReusedTableCount(result.getReusedTableCount() + 1);
+                    unusedBases.remove(table.id.toBytes());
                 } else {
+                    snapshot.addTableIds(table.id.toBytes());
                     snapshot.addAllHandles(table.pinSstables());
                     result.addAllBaseEntries(table.eligible ? List.of(describeBase(table)) : List.of());
                 }
             }
         }
+        result.addAllUnusedBaseTableIds(unusedBases.keySet());
         afterSnapshot.getAndSet(() -> {}).run();
         return (isCut ? snapshot.setCutResult(result) : snapshot).build();
     }
@@ -229,11 +258,11 @@ final class ModelNode {
     }
 
     private FallbackTables listFallbackTables(CutRequest request) {
-        surveyCount.incrementAndGet();
+        Map<ByteString, TableBase> bases = registerBases(request);
         FallbackTables.Builder fallbacks =
                 FallbackTables.newBuilder().setEnd(log.getEnd().toBuilder().setMonotonicNanos(ticker.read()));
         for (Table table : tables) {
-            Optional<TableBase> base = table.findValidBase(request);
+            Optional<TableBase> base = table.findValidBase(bases);
             if (base.isPresent() && expiringTables.contains(table)) {
                 fallbacks.addExpiringTableIds(table.id.toBytes());
             }
