@@ -1,7 +1,6 @@
 package io.schemafence.repository.pack;
 
 import com.google.common.io.ByteStreams;
-import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
@@ -40,6 +39,9 @@ public final class CachingPackStore extends ForwardingObjectStore {
 
     /** The rest of a pack that has served this fraction of its size is its index, or no longer referenced. */
     private static final double CONSUMED_FRACTION = 0.9;
+
+    /** The cache is optional, so it leaves the last of the space to the files that are not. */
+    private static final long MIN_FREE_BYTES = 1L << 30;
 
     private static final int COPY_BUFFER_BYTES = 256 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(CachingPackStore.class);
@@ -157,8 +159,9 @@ public final class CachingPackStore extends ForwardingObjectStore {
     private void downloadPack(String key, CachedPack pack) throws IOException {
         long size = -1;
         try {
-            RestoreSpaceGuard.requireSpace(directory, MAX_PACK_BYTES);
-            size = copyPack(key, pack.path);
+            if (directory.toFile().getUsableSpace() >= MIN_FREE_BYTES) {
+                size = copyPack(key, pack.path);
+            }
         } finally {
             finishDownload(key, pack, size);
         }
@@ -178,7 +181,7 @@ public final class CachingPackStore extends ForwardingObjectStore {
         }
     }
 
-    /** A negative {@code size} means that the download has failed. */
+    /** A negative {@code size} means that the download has failed or was omitted. */
     private synchronized void finishDownload(String key, CachedPack pack, long size) {
         if (size < 0 || !packs.containsKey(key)) {
             evictPack(key);
