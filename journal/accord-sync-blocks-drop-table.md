@@ -1,14 +1,15 @@
-# A backup delays the drop of an Accord table (open)
+# A backup delayed the drop of an Accord table
 
-**Found by** an independent tester of transactions under faults.
+**Found by** an independent tester of transactions under faults: `DROP TABLE` during a backup waited for `accord.durability_txnid_lag`.
 
-**Trigger.** `DROP TABLE` of an Accord table during a backup.
+**Cause.** `ShardDurability` runs one sync point at a time for each shard. It gives a request an ID above the request's bound, and
+holds the shard until that ID is older than the lag. The backup's bound is the newest transaction, so it held the shard for the whole lag.
+The drop's own bound is old, and would not have waited.
 
-**Effect.** The drop waits for `accord.durability_txnid_lag`.
+**Fix.** `AccordSync` waits until its bound is older than the lag, by Accord's clock, and only then requests the sync point, which starts
+at once. A drop can still queue behind a sync point that is running, as behind Accord's own periodic ones.
 
-**Cause,** from reading the code. The drop's sync point is queued in `ShardDurability` behind that of `AccordSync`, which Accord
-holds back for the lag. `AccordSync` should wait out the lag itself.
+**Cost.** Up to one poll interval, 100 ms, for a backup that already waits 5 s.
 
-**Not fixed,** and no fix was tried. Workaround: allow for the delay.
-
-**Test.** `accord_sync_blocks_drop_table.py`, which `KnownIssuesIT` expects to fail.
+**Test.** `AccordDropIT`, with the history and the assertion of the former known issue: a lag of 120 s, and a drop with a timeout of 30 s.
+It waits for the plugin's new log line as well as for Accord's, which now comes only after the lag.

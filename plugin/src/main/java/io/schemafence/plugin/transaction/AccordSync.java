@@ -8,6 +8,7 @@ import accord.primitives.TxnId;
 import accord.utils.async.AsyncChain;
 import io.schemafence.plugin.node.ClusterMembers;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +26,20 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
 import org.apache.cassandra.utils.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ensures that a quorum has applied one table's acknowledged Accord transactions in the ranges that this node
  * replicates. A quorum reports the newest transaction that it has witnessed, and a sync point after that one is applied
  * only once all earlier ones are.
  *
- * <p>Concurrent sync points of one range reject each other, so its replicas start one after another. Not thread-safe.
+ * <p>Concurrent sync points of one range reject each other, so its replicas start one after another. Accord holds a sync point
+ * back until it is older than a lag, so that it rejects no client's transaction, and meanwhile runs no other for that range.
+ * DROP TABLE needs one, so the lag passes here instead. Not thread-safe.
  */
 final class AccordSync implements TableCompletion {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AccordSync.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private static final Duration DELAY_PER_RANK = Duration.ofSeconds(1);
@@ -44,6 +50,7 @@ final class AccordSync implements TableCompletion {
     private final long deadlineNanos;
     private final List<RangeSync> pendingRanges = new ArrayList<>();
     private @Nullable Future<TxnId> bound;
+    private boolean hasLoggedDelay;
     private long nextPollNanos = startNanos;
     private String failure = "no quorum applied Accord's sync point in time";
 
@@ -57,10 +64,7 @@ final class AccordSync implements TableCompletion {
 
         RangeSync(Ranges ranges, int rank) {
             this.ranges = ranges;
-            // Accord holds a sync point back for this long, so that it rejects no client's transaction.
-            Duration lag =
-                    Duration.ofNanos(DatabaseDescriptor.getAccordScheduleDurabilityTxnIdLag(TimeUnit.NANOSECONDS));
-            delay = rank == 0 ? Duration.ZERO : lag.plus(DELAY_PER_RANK.multipliedBy(rank));
+            delay = rank == 0 ? Duration.ZERO : getLag().plus(DELAY_PER_RANK.multipliedBy(rank));
         }
     }
 
@@ -116,12 +120,25 @@ final class AccordSync implements TableCompletion {
                         pendingRanges.stream().map(sync -> sync.ranges).reduce(Ranges.EMPTY, Ranges::with)));
             } else if (bound.isSuccess()) {
                 TxnId newest = bound.getNow();
-                pendingRanges.removeIf(sync -> pollSyncPoint(sync, newest));
+                Duration age = Duration.of(AccordService.instance().node().now() - newest.hlc(), ChronoUnit.MICROS);
+                if (age.compareTo(getLag()) > 0) {
+                    pendingRanges.removeIf(sync -> pollSyncPoint(sync, newest));
+                } else if (!hasLoggedDelay) {
+                    hasLoggedDelay = true;
+                    LOGGER.info(
+                            "The sync point of table {} starts in {} ms",
+                            table,
+                            getLag().minus(age).toMillis());
+                }
             }
         } catch (RuntimeException e) {
             failure = "Accord's sync point failed: " + e;
         }
         return pendingRanges.isEmpty();
+    }
+
+    private static Duration getLag() {
+        return Duration.ofNanos(DatabaseDescriptor.getAccordScheduleDurabilityTxnIdLag(TimeUnit.NANOSECONDS));
     }
 
     private boolean pollSyncPoint(RangeSync sync, TxnId newest) {
