@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.protocol.format.IndexedSchema;
@@ -14,6 +13,7 @@ import io.schemafence.protocol.format.SchemaLayer;
 import io.schemafence.protocol.format.SchemaLayers;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.SchemaChange;
 import io.schemafence.protocol.selection.TableDependencies;
 import io.schemafence.repository.cql.SchemaScript;
@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -52,12 +53,14 @@ final class DefinitionValidator {
 
     private record Result(IndexedSchema schema, Map<ByteString, String> rejections) {}
 
-    private final AgentClient agents;
+    private final BiFunction<String, ApplySchemaChangesRequest, CompletableFuture<ApplySchemaChangesResponse>> dryRun;
 
     private volatile Result lastResult = new Result(IndexedSchema.EMPTY, Map.of());
 
-    DefinitionValidator(AgentClient agents) {
-        this.agents = agents;
+    /** {@code dryRun} sends a request to an endpoint. */
+    DefinitionValidator(
+            BiFunction<String, ApplySchemaChangesRequest, CompletableFuture<ApplySchemaChangesResponse>> dryRun) {
+        this.dryRun = dryRun;
     }
 
     /** Returns Cassandra's reason for each definition of {@code schema} that it rejects, by table ID. */
@@ -105,7 +108,7 @@ final class DefinitionValidator {
                         loop,
                         endpoints,
                         HEDGE_DELAY.plus(HEDGE_DELAY_PER_SUBJECT.multipliedBy(batch.size())),
-                        endpoint -> agents.validateSchemaChanges(endpoint, request.build()))
+                        endpoint -> dryRun.apply(endpoint, request.build()))
                 .thenAccept(response -> response.getRejectionsList().forEach(rejection -> {
                     Matcher name = KEYSPACE_NAME.matcher(rejection);
                     if (name.find() && !rejection.contains(CONFIGURATION_FILE)) {

@@ -24,7 +24,7 @@ public final class SchemaCapturer {
 
     SchemaCapturer(AgentClient agents) {
         this.agents = agents;
-        validator = new DefinitionValidator(agents);
+        validator = new DefinitionValidator(agents::validateSchemaChanges);
     }
 
     /**

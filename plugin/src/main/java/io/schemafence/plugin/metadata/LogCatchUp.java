@@ -10,6 +10,7 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Epoch;
+import org.apache.cassandra.tcm.log.LocalLog;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** Waits for the local metadata log. Cassandra's own {@code awaitAtLeast} spins and has no overall timeout. */
@@ -46,7 +47,15 @@ public final class LogCatchUp {
         }
     }
 
+    /** A node that has received every entry is only slow to apply them. Serving a bulk entry again would cost a member seconds. */
     private static void startFetch(ClusterMetadata metadata, long epoch, int fetchIndex) {
+        LocalLog log = ClusterMetadataService.instance().log();
+        if (!log.hasGaps()
+                && log.highestPending()
+                        .filter(pending -> pending.getEpoch() >= epoch)
+                        .isPresent()) {
+            return;
+        }
         List<InetAddressAndPort> sources = metadata.fullCMSMembers().stream()
                 .filter(member -> !member.equals(FBUtilities.getBroadcastAddressAndPort()))
                 .filter(ClusterMembers::isAlive)

@@ -18,16 +18,31 @@ public final class SchemaBarrier {
     /** For the read and for the catch-up. Applying one DROP TABLE can take 4 s at 9,000 tables. */
     private static final Duration TIMEOUT = Duration.ofSeconds(7);
 
+    private interface EpochResolver {
+        ClusterMetadata resolveEpoch(long epoch, Duration timeout) throws InterruptedException;
+    }
+
     private SchemaBarrier() {}
 
     /** Returns once this node has applied every epoch that a majority of the CMS had stored before the call. */
     public static void applyAcknowledgedEpochs() throws InterruptedException {
+        followMembers(DecidedMetadata::applyEpoch);
+    }
+
+    /** Returns a metadata with every schema change that was acknowledged before the call, which the node may not have applied. */
+    public static ClusterMetadata resolveAcknowledgedMetadata() throws InterruptedException {
+        DecidedMetadata decided = new DecidedMetadata(metadata -> {});
+        return followMembers(decided::resolveEpoch);
+    }
+
+    private static ClusterMetadata followMembers(EpochResolver resolver) throws InterruptedException {
         Set<InetAddressAndPort> members;
         ClusterMetadata metadata = ClusterMetadata.current();
         do {
             members = metadata.fullCMSMembers();
-            metadata = DecidedMetadata.applyEpoch(DistributedLog.readHighestEpoch(members, TIMEOUT), TIMEOUT);
+            metadata = resolver.resolveEpoch(DistributedLog.readHighestEpoch(members, TIMEOUT), TIMEOUT);
         } while (!metadata.fullCMSMembers().equals(members));
+        return metadata;
     }
 
     /** Returns an epoch at or after every schema change that was acknowledged before the call. */

@@ -88,13 +88,15 @@ public final class TransactionFinisher {
                 .build();
     }
 
-    /** Applies the metadata log, since a node that lags could miss an Accord table. Returns the reason for a failure. */
+    /** Applies the metadata log if it has an Accord table, which a node that lags could miss. Returns the reason for a failure. */
     private static Optional<String> prepareAccord() throws InterruptedException {
         if (!DatabaseDescriptor.getAccordTransactionsEnabled()) {
             return Optional.of("Accord is not enabled");
         }
         try {
-            SchemaBarrier.applyAcknowledgedEpochs();
+            if (SchemaBarrier.resolveAcknowledgedMetadata().schema.hasAccordKeyspaces()) {
+                SchemaBarrier.applyAcknowledgedEpochs();
+            }
             return Optional.empty();
         } catch (PluginException | RequestExecutionException e) {
             return Optional.of("the node cannot tell which tables Accord manages: " + e.getMessage());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.MoreCollectors;
+import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.manager.cluster.AgentChannels;
@@ -13,9 +15,13 @@ import io.schemafence.manager.cluster.AgentConnectionSettings;
 import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.IndexedSchema;
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
@@ -29,6 +35,7 @@ import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.store.ObjectStore;
+import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
@@ -47,6 +54,7 @@ class SchemaBarrierIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
+    private static final String REQUEST_STALL = "io.schemafence.testkit:type=RequestStall";
     private static final int LAGGING_NODE = 3;
     private static TestCluster cluster;
     private static AgentClient agents;
@@ -93,9 +101,7 @@ class SchemaBarrierIT {
                     .contains("column note");
         }
         assertThat(checkHeaders(attempt, readLocalSchema(1))).isEmpty();
-        agents.endBackup(
-                cluster.getNode(1).getAddress(),
-                EndBackupRequest.newBuilder().setBackupId(attempt.getBackupId()).build());
+        endOnFirstNode(attempt);
 
         long laggingEpoch = cluster.getNode(LAGGING_NODE).getEpoch();
         JsonNode backup = cluster.runJson("backup");
@@ -106,6 +112,68 @@ class SchemaBarrierIT {
                         .one()
                         .getString(0))
                 .isEqualTo("added");
+    }
+
+    @Test
+    void agentChecksAgainstADeltaOnlyIfItHoldsTheBase() {
+        SequenceTable table = new SequenceTable(cluster, "updated", 3);
+        ClusterSchema earlySchema = readLocalSchema(1);
+        cluster.executeDdl("ALTER TABLE " + table.getName() + " ADD note text");
+        executeOnFirstNode("UPDATE " + table.getName() + " SET note = 'added' WHERE id = 1");
+        FinishAttemptRequest.Builder attempt = snapshotFirstNode();
+        assertThat(checkHeaders(attempt, earlySchema)).isNotEmpty();
+
+        IndexedSchema schema = IndexedSchema.of(readLocalSchema(1));
+        SchemaReference base = attempt.getSchema();
+        SchemaReference unstored = new SchemaStore(store)
+                .prepareWrite(BackupId.parse(attempt.getBackupId()), schema, base)
+                .getProposedReference();
+        attempt.setSchema(unstored)
+                .getSchemaUpdateBuilder()
+                .setDelta(schema.computeDelta(IndexedSchema.of(earlySchema)));
+        assertThat(finishOnFirstNode(attempt).getSchemaUnknown()).isTrue();
+
+        attempt.getSchemaUpdateBuilder().setBase(base);
+        NodeManifest manifest =
+                NodeManifests.read(store, finishOnFirstNode(attempt).getManifest());
+        assertThat(manifest.getCheckedSchema()).isEqualTo(unstored);
+        assertThat(manifest.getHeaderMismatchesList()).isEmpty();
+        endOnFirstNode(attempt);
+    }
+
+    /** The barrier can miss a change whose commit has reached only one member of the CMS. */
+    @Test
+    void nodeThatIsDroppingATableOfTheSchemaReportsItAsUnsaved() {
+        SequenceTable table = new SequenceTable(cluster, "dropping", 3);
+        table.appendRows(5, 8);
+        ClusterSchema earlySchema = readLocalSchema(1);
+        TableDefinition definition = earlySchema.getTablesList().stream()
+                .filter(candidate -> candidate.getKeyspace().equals("dropping"))
+                .collect(MoreCollectors.onlyElement());
+        JmxClient jmx = cluster.getNode(1).getJmx();
+        jmx.createMBean(REQUEST_STALL, "io.schemafence.testnode.RequestStall");
+        jmx.invoke(REQUEST_STALL, "startRead", definition.getKeyspace(), definition.getName());
+        CompletableFuture<Void> drop = runInBackground(() -> executeOnFirstNode("DROP TABLE " + table.getName()));
+        try {
+            Polling.waitUntil("the node has removed the table's store", () -> {
+                FinishAttemptRequest.Builder attempt = snapshotFirstNode();
+                List<ByteString> unsavedIds =
+                        writeManifest(attempt, earlySchema).getUnsavedTableIdsList();
+                endOnFirstNode(attempt);
+                return unsavedIds.equals(List.of(definition.getId()));
+            });
+
+            FinishAttemptRequest.Builder attempt = snapshotFirstNode();
+            NodeManifest manifest = writeManifest(
+                    attempt, captureSchema(1, CaptureSchemaRequest.newBuilder().setRunBarrier(true)));
+            endOnFirstNode(attempt);
+            assertThat(manifest.getSnapshotEpoch()).isEqualTo(earlySchema.getEpoch());
+            assertThat(manifest.getUnsavedTableIdsList()).isEmpty();
+            assertThat(manifest.getDroppedTablesList()).isEmpty();
+        } finally {
+            jmx.invoke(REQUEST_STALL, "endRead");
+        }
+        drop.join();
     }
 
     @Test
@@ -180,9 +248,12 @@ class SchemaBarrierIT {
     }
 
     private static ClusterSchema readLocalSchema(int nodeNumber) {
-        CaptureSchemaRequest request = CaptureSchemaRequest.newBuilder()
-                .setTimeoutMillis(Polling.TIMEOUT.toMillis())
-                .build();
+        return captureSchema(nodeNumber, CaptureSchemaRequest.newBuilder());
+    }
+
+    private static ClusterSchema captureSchema(int nodeNumber, CaptureSchemaRequest.Builder arguments) {
+        CaptureSchemaRequest request =
+                arguments.setTimeoutMillis(Polling.TIMEOUT.toMillis()).build();
         return agents.captureSchema(cluster.getNode(nodeNumber).getAddress(), request)
                 .join()
                 .getSchemaDifference()
@@ -204,13 +275,25 @@ class SchemaBarrierIT {
     }
 
     private static List<String> checkHeaders(FinishAttemptRequest.Builder attempt, ClusterSchema schema) {
-        attempt.setSchema(new SchemaStore(store).write(BackupId.parse(attempt.getBackupId()), schema, null));
-        BlobReference manifest = agents.finishAttempt(cluster.getNode(1).getAddress(), attempt.build())
-                .join()
-                .getManifest();
-        return NodeManifests.read(store, manifest).getHeaderMismatchesList().stream()
+        return writeManifest(attempt, schema).getHeaderMismatchesList().stream()
                 .map(TableFinding::getDetail)
                 .toList();
+    }
+
+    private static NodeManifest writeManifest(FinishAttemptRequest.Builder attempt, ClusterSchema schema) {
+        attempt.setSchema(new SchemaStore(store).write(BackupId.parse(attempt.getBackupId()), schema, null));
+        return NodeManifests.read(store, finishOnFirstNode(attempt).getManifest());
+    }
+
+    private static FinishAttemptResponse finishOnFirstNode(FinishAttemptRequest.Builder attempt) {
+        return agents.finishAttempt(cluster.getNode(1).getAddress(), attempt.build())
+                .join();
+    }
+
+    private static void endOnFirstNode(FinishAttemptRequest.Builder attempt) {
+        agents.endBackup(
+                cluster.getNode(1).getAddress(),
+                EndBackupRequest.newBuilder().setBackupId(attempt.getBackupId()).build());
     }
 
     private static void executeOnFirstNode(String statement) {
