@@ -3,6 +3,8 @@ package io.schemafence.manager;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.EndBackupResponse;
@@ -16,6 +18,7 @@ import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.NodeState;
@@ -45,18 +48,22 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
 
     @Override
     public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
-        sendResponse(
-                observer,
-                NodeState.newBuilder()
-                        .setHostId(hostId)
-                        .setAddress(metadata.getMembers(0).getAddress())
-                        .setNodeFingerprint(hostId)
-                        .setReady(true)
-                        .setPluginProtocolVersion(RestoreProtocol.VERSION)
-                        .setDataGaps(DataGapReport.newBuilder().setEpoch(metadata.getEpoch()))
-                        .setEpoch(GeneratedRing.EPOCH)
-                        .addAllMembers(request.getIncludeMembers() ? metadata.getMembersList() : List.of())
-                        .build());
+        sendResponse(observer, getState(request));
+    }
+
+    private NodeState getState(NodeStateRequest request) {
+        return NodeState.newBuilder()
+                .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
+                .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
+                .setHostId(hostId)
+                .setAddress(metadata.getMembers(0).getAddress())
+                .setNodeFingerprint(hostId)
+                .setReady(true)
+                .setPluginProtocolVersion(RestoreProtocol.VERSION)
+                .setDataGaps(DataGapReport.newBuilder().setEpoch(metadata.getEpoch()))
+                .setEpoch(GeneratedRing.EPOCH)
+                .addAllMembers(request.getIncludeMembers() ? metadata.getMembersList() : List.of())
+                .build();
     }
 
     @Override
@@ -74,6 +81,7 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
         sendResponse(
                 observer,
                 StartAttemptResponse.newBuilder()
+                        .setStateBefore(getState(NodeStateRequest.getDefaultInstance()))
                         .setSnapshotEpoch(GeneratedRing.EPOCH)
                         .build());
     }
@@ -102,6 +110,16 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
                 observer,
                 FinishAttemptResponse.newBuilder()
                         .setManifest(NodeManifests.write(store, manifest))
+                        .setManifestContent(ByteString.copyFrom(NodeManifests.encodeManifest(manifest)))
+                        .build());
+    }
+
+    @Override
+    public void audit(AuditRequest request, StreamObserver<AuditResponse> observer) {
+        sendResponse(
+                observer,
+                AuditResponse.newBuilder()
+                        .setLacksRoot(store.findSize(request.getRootKey()).isEmpty())
                         .build());
     }
 

@@ -10,7 +10,6 @@ import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.TableFinding;
-import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.repository.manifest.NodeManifests;
@@ -50,15 +49,7 @@ final class AttemptFinisher {
         NodeManifest finished = manifest.mergeFrom(result.toManifest())
                 .setUploadedBytes(uploadedBytes)
                 .build();
-        FinishAttemptResponse response = writeManifest(attempt, finished);
-        UnusableObjects unusable =
-                uploader.getAudit().auditManifest(response.getManifest().getKey(), finished);
-        if (unusable.getSeriesCount() == 0) {
-            return response;
-        }
-        // The manager records the loss, and rejects a manifest that needs its own unusable objects.
-        manifest.getUnusableObjectsBuilder().mergeFrom(unusable);
-        return writeManifest(attempt, manifest.build());
+        return writeManifest(attempt, finished);
     }
 
     private FinishAttemptResponse writeManifest(Attempt attempt, NodeManifest finished) {

@@ -209,8 +209,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 .setAgentProtocolVersion(RestoreProtocol.VERSION)
                 .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
                 .setAuditOverdueMillis(auditPasses.getOverdueTime().toMillis())
-                .addAllAgentTasks(backgroundTasks.listStates())
-                .setCatchingUp(continuousBackup.isCatchingUp());
+                .addAllAgentTasks(backgroundTasks.listStates());
     }
 
     @Override
@@ -243,6 +242,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
                 continuousBackup.applyConfiguration(request.getLogConfiguration());
             }
             continuousBackup.discardBases(Lists.transform(request.getInvalidBaseTableIdsList(), TableId::fromBytes));
+            uploader.getAudit().setPageBudget(request.getAuditPageBudget());
             NodeSnapshot snapshot = attempts.startAttempt(request).awaitSnapshot();
             PinnedSnapshot pinned = snapshot.pinned();
             NodeState.Builder stateBefore = addAgentState(snapshot.stateBefore());

@@ -1,8 +1,11 @@
 package io.schemafence.manager.backup;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.continuous.LogRequests;
 import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
@@ -10,7 +13,6 @@ import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SchemaReference;
-import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -19,9 +21,9 @@ import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.ReuseSources;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.verify.LostObjects;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.ObjectNotFoundException;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,9 +46,12 @@ import org.slf4j.LoggerFactory;
 /** One manager's run of one backup: its parameters, its event loop and what its pins let it reuse. */
 final class BackupContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupContext.class);
+    /** The listing pages that all nodes together may read for one backup. Tests set 0, as in a large cluster. */
+    private static final int AUDIT_PAGE_BUDGET = Integer.getInteger("schemafence.audit_page_budget", 32);
 
     final BackupDependencies dependencies;
     final BackupId id;
+    final String managerId;
     /** The backup itself, or the series of a recovery point. */
     final WriterId writerId;
 
@@ -56,17 +62,22 @@ final class BackupContext {
     private final List<BackupEntry> predecessors;
     private final LogRequests logRequests;
     private final Duration remainingTime;
+    private final boolean hasOptionalCuts;
+    private final Duration requestAge;
     private final Duration retention;
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
     private final Set<Long> earlierRunIds = new HashSet<>();
     private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
     private final Set<String> suspectKeys = ConcurrentHashMap.newKeySet();
     private final List<ObjectSeries> suspectSeries = new ArrayList<>();
+    private CompletableFuture<Boolean> startCreated = CompletableFuture.completedFuture(true);
+    private CompletableFuture<Boolean> startDurable = startCreated;
 
     /**
      * Reads the root manifests of the pinned backups.
      *
      * @param state a state in which this manager holds the backup's lease
+     * @param requestAge the time from the request until now
      * @param remainingTime the time from now until the backup's deadline
      * @param previousPoint for a recovery point, an earlier one of its series, whose schema it may reuse
      */
@@ -74,6 +85,7 @@ final class BackupContext {
             BackupDependencies dependencies,
             BackupId id,
             CatalogState state,
+            Duration requestAge,
             Duration remainingTime,
             Optional<BackupEntry> previousPoint) {
         writerId = id.isPoint() ? state.getSeriesOfPoint(id).id() : id;
@@ -82,16 +94,15 @@ final class BackupContext {
         this.dependencies = dependencies;
         this.id = id;
         this.state = state;
+        this.requestAge = requestAge;
         this.remainingTime = remainingTime;
         retention = estimateRetention(
                 state.listBackups(), state.getBackup(id).start().time());
         parameters = state.getBackup(id).parameters();
         logRequests = new LogRequests(state, dependencies.rootManifests()::readManifest);
-        waits = new WaitPolicy(
-                dependencies.settings(),
-                !state.reuse().pins().getOrDefault(id, Pins.NONE).sessions().isEmpty()
-                        && !parameters.requireAllReplicas()
-                        && !state.getBackup(id).isSafetyBackup());
+        waits = new WaitPolicy(dependencies.settings(), WaitPolicy.hasShortWaits(state, id));
+        hasOptionalCuts = WaitPolicy.hasOptionalCuts(state, id);
+        managerId = state.findLease(id).orElseThrow().managerId();
         loop = new EventLoop(dependencies.taskQueues().get());
         predecessors.forEach(this::readPinnedBackup);
     }
@@ -110,19 +121,74 @@ final class BackupContext {
                 .reduce(parameters.requestEpoch(), Epoch::max);
     }
 
-    /** Reads the catalog, because another manager may have started a restore before {@code metadata} was captured. */
-    RestoreOverlap findRestoreOverlap(CapturedMetadata metadata, List<NodeSnapshot> snapshots) {
+    /** Makes this run overlap the append of its start record. The loop throws once that record has lost its position. */
+    void overlapStart(BackupStart start) {
+        startCreated = start.created;
+        startDurable = start.durable;
+        loop.onCompletion(start.durable, BackupContext::requireStart, failure -> requireStart(false));
+    }
+
+    /** Waits until cleanup knows the backup, so that objects may be written under its ID. */
+    void awaitStartRecord() throws InterruptedException {
+        requireStart(awaitResult(startCreated));
+    }
+
+    /** Waits until the start record has its mirror. A root manifest without that record would look like a lost record. */
+    void awaitDurableStart() throws InterruptedException {
+        requireStart(awaitResult(startDurable));
+    }
+
+    private static void requireStart(boolean isStarted) {
+        checkState(isStarted, "the start record did not get its position");
+    }
+
+    <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+        return LoopFutures.awaitResult(loop, future);
+    }
+
+    /** Returns the time from the request to {@code loopTime}. */
+    long toRequestMillis(Duration loopTime) {
+        return requestAge.plus(loopTime).toMillis();
+    }
+
+    /** Returns a state with every record that precedes this call, usually after one round of requests. */
+    CompletableFuture<CatalogState> readCatalog() {
+        return startCreated.thenCompose(
+                unused -> dependencies.catalog().readAsync(state, dependencies.storeExecutor()));
+    }
+
+    /** Returns those of {@code keys} that the store has lost, after one round of requests. */
+    CompletableFuture<List<String>> findLostKeys(List<String> keys) {
+        return LoopFutures.collectResults(keys.stream()
+                        .map(key -> CompletableFuture.supplyAsync(
+                                () -> LostObjects.findLostKeys(dependencies.store(), List.of(key)),
+                                dependencies.storeExecutor()))
+                        .toList())
+                .thenApply(results -> results.stream().flatMap(List::stream).toList());
+    }
+
+    /** Returns whether new snapshots would save a table whole that a restore was filling. */
+    boolean mayMissEndOfRestore(CapturedMetadata metadata, List<NodeSnapshot> snapshots) {
+        return findRestoreOverlap(metadata, snapshots, Map.of()).needsNewSnapshots();
+    }
+
+    /** {@code current} must have been read after {@code metadata} was captured. */
+    RestoreOverlap findRestoreOverlap(CapturedMetadata metadata, List<NodeSnapshot> snapshots, CatalogState current) {
+        return findRestoreOverlap(metadata, snapshots, RestoreOverlap.findPlannedTables(state, current));
+    }
+
+    private RestoreOverlap findRestoreOverlap(
+            CapturedMetadata metadata, List<NodeSnapshot> snapshots, Map<ByteString, String> plannedTables) {
         return RestoreOverlap.findOverlap(
                 metadata,
                 parameters.selection(),
                 RestoreOverlap.computeStartEpoch(getRequestEpoch(), snapshots),
-                RestoreOverlap.findPlannedTables(state, dependencies.catalog().read()));
+                plannedTables);
     }
 
-    /** Must follow {@link #findRestoreOverlap} of the same {@code metadata}. */
-    List<DroppedByRestore> findTablesDroppedByRestores(CapturedMetadata metadata) {
-        return DroppedByRestore.findTables(
-                state, dependencies.catalog().getCachedState(), metadata.schema(), parameters.selection());
+    /** {@code current} must have been read after {@code metadata} was captured. */
+    List<DroppedByRestore> findTablesDroppedByRestores(CapturedMetadata metadata, CatalogState current) {
+        return DroppedByRestore.findTables(state, current, metadata.schema(), parameters.selection());
     }
 
     /** Returns the runs of plugins that are known to have started before this backup. */
@@ -172,7 +238,12 @@ final class BackupContext {
                 dependencies.catalog().getCachedState().rateLimitBytesPerSecond(), 0L);
     }
 
-    StartAttemptRequest createStartRequest(HostId hostId, AttemptId attemptId) {
+    /**
+     * Returns the arguments, other than the attempt's ID, for one of {@code nodeCount} nodes.
+     *
+     * @param isOptional whether coverage may hold without the node
+     */
+    StartAttemptRequest.Builder createStartRequest(HostId hostId, int nodeCount, boolean isOptional) {
         ReuseSources sources = state.getReuseSources(id, hostId);
         StartAttemptRequest.Builder request = StartAttemptRequest.newBuilder();
         if (id.isPoint()) {
@@ -182,8 +253,12 @@ final class BackupContext {
             state.getPinnedSessions(id).forEach(session -> request.addSessionIds(session.value()));
             request.setLogConfiguration(logRequests.createRequest(hostId));
         }
+        if (isOptional && hasOptionalCuts) {
+            request.setMaxPinBytes(WaitPolicy.MAX_PIN_BYTES);
+        }
         return request.setBackupId(id.value())
-                .setAttemptId(attemptId.value())
+                .setStartUnconfirmed(!startCreated.getNow(false))
+                .setAuditPageBudget(AUDIT_PAGE_BUDGET / nodeCount)
                 .setProtocolVersion(BackupProtocol.VERSION)
                 .setGeneration(state.findLease(id).orElseThrow().generation())
                 .setHostId(hostId.toBytes())
@@ -204,8 +279,7 @@ final class BackupContext {
                 .setMaxBytesPerSecond(getRateLimit())
                 .setBackupIntervalMillis(computeIntervalMillis(sources))
                 .setAllowPackCopies(!id.isPoint())
-                .setRetentionMillis(retention.toMillis())
-                .build();
+                .setRetentionMillis(retention.toMillis());
     }
 
     /** Returns twice the median age of {@code backups}, which a few held or yearly ones do not change. */

@@ -1,8 +1,10 @@
 package io.schemafence.manager.backup;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
+import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.protocol.agent.EndBackupRequest;
-import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -19,34 +21,29 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
-import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.verify.DamageRecorder;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.StoreException;
+import io.schemafence.store.UnknownOutcomeException;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Steps 1 and 7 of a backup: the catalog records that start and end it. It uses only its caller's thread. */
+/** The first and last step of a backup: the catalog records that start and end it. */
 public final class BackupLifecycle {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupLifecycle.class);
     /** A run that the store interrupts is resumed, until this many have been. */
     private static final int MAX_STORE_FAILURE_COUNT = 3;
-
-    /**
-     * A backup whose start record exists.
-     *
-     * @param members the cluster's members at the request
-     */
-    public record StartedBackup(CatalogState state, List<ClusterMember> members) {}
 
     private final Map<BackupId, Integer> storeFailureCounts = new ConcurrentHashMap<>();
     private final BackupDependencies dependencies;
@@ -62,12 +59,12 @@ public final class BackupLifecycle {
     }
 
     /**
-     * Appends the start record, which pins what the backup may reuse, unless the request's ID has one already.
+     * Prepares the start record, which pins what the backup may reuse.
      *
      * @throws ClusterUnavailableException if no agent answers
-     * @throws CatalogRefusalException if another cluster owns the repository, or the request's slot is taken
      */
-    public StartedBackup startBackup(BackupRequest request) throws InterruptedException {
+    public BackupStart prepareStart(BackupRequest request) throws InterruptedException {
+        Instant requestTime = clock.instant();
         NodeState contact = dependencies.cluster().readMembers();
         CatalogState known = catalog.getCachedState().owner() == null ? catalog.read() : catalog.getCachedState();
         ClusterIdentity identity = dependencies.ownership().identifyCluster(contact, known.owner());
@@ -78,13 +75,15 @@ public final class BackupLifecycle {
                 settings.deadline(),
                 request.slot(),
                 new Epoch(contact.getEpoch()));
-        CatalogState started = catalog.appendIfPresent(
-                request.actor(),
+        return new BackupStart(
+                catalog,
+                request,
+                contact.getMembersList(),
+                requestTime,
                 state -> state.findBackup(request.id()).isPresent()
                         ? Optional.empty()
                         : Optional.of(new BackupEvents.BackupStarted(
                                 request.id(), parameters, identity, managerId, state.selectPins(request.selection()))));
-        return new StartedBackup(started, contact.getMembersList());
     }
 
     /** Returns the members with which to resume a backup, or empty if another cluster owns the repository. */
@@ -96,43 +95,104 @@ public final class BackupLifecycle {
     }
 
     /**
+     * Like {@link #resumeBackup}, while or after another thread calls {@link BackupStart#appendRecord}. That thread reports
+     * a failure to append.
+     */
+    public void runBackup(BackupStart start, BackupProgress progress) throws InterruptedException {
+        BackupId id = start.request.id();
+        Optional<CatalogState> proposed = start.findProposedState();
+        if (proposed.isPresent()
+                && runProcedure(id, proposed.get(), start.members, start.requestTime, Optional.of(start), progress)) {
+            return;
+        }
+        Optional<Throwable> failure = awaitResult(start.result.handle((state, e) -> Optional.ofNullable(e)));
+        if (failure.isEmpty()) {
+            runIfLeased(id, start.members, Optional.of(start), progress);
+        } else if (proposed.isPresent() && isFinalFailure(start.request, failure.get())) {
+            releaseNodes(dependencies, id, start.members);
+        }
+    }
+
+    /** Returns whether no backup will have the ID of {@code request}. A client repeats its request after a store's failure. */
+    private static boolean isFinalFailure(BackupRequest request, Throwable failure) {
+        return failure instanceof CatalogRefusalException
+                || (request.slot() != null && !(failure instanceof UnknownOutcomeException));
+    }
+
+    /**
      * Runs a backup whose lease this manager holds, and commits or aborts it. Does nothing more once the lease is lost.
      *
      * @throws StoreException if the backup is left running, to be resumed
      */
-    public void runBackup(BackupId id, List<ClusterMember> members, BackupProgress progress)
+    public void resumeBackup(BackupId id, List<ClusterMember> members, BackupProgress progress)
+            throws InterruptedException {
+        runIfLeased(id, members, Optional.empty(), progress);
+    }
+
+    private void runIfLeased(
+            BackupId id, List<ClusterMember> members, Optional<BackupStart> start, BackupProgress progress)
             throws InterruptedException {
         CatalogState state = catalog.getCachedState();
         if (state.findLease(id)
                 .filter(lease -> lease.managerId().equals(managerId))
-                .isEmpty()) {
-            return;
+                .isPresent()) {
+            Instant requestTime = start.map(known -> known.requestTime)
+                    .orElse(state.getBackup(id).start().time());
+            runProcedure(id, state, members, requestTime, Optional.empty(), progress);
         }
+    }
+
+    /** Returns false if {@code overlapped}, whose proposal {@code state} is, has not started the backup. */
+    @CanIgnoreReturnValue
+    private boolean runProcedure(
+            BackupId id,
+            CatalogState state,
+            List<ClusterMember> members,
+            Instant requestTime,
+            Optional<BackupStart> overlapped,
+            BackupProgress progress)
+            throws InterruptedException {
         Supplier<List<ClusterMember>> participants = () -> members;
+        CompletableFuture<Boolean> isStarted =
+                overlapped.map(start -> start.durable).orElse(CompletableFuture.completedFuture(true));
         try {
             BackupContext context = new BackupContext(
-                    dependencies, id, state, computeRemainingTime(state.getBackup(id)), Optional.empty());
+                    dependencies,
+                    id,
+                    state,
+                    Duration.between(requestTime, clock.instant()).abs(),
+                    computeRemainingTime(state.getBackup(id)),
+                    Optional.empty());
+            overlapped.ifPresent(context::overlapStart);
             NodeGroup nodes = new NodeGroup(context);
             participants = nodes::getMembers;
-            progress.trackNodes(context.loop, nodes);
-            BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(members);
+            AuditedBackup backup = new BackupProcedure(context, nodes, progress).runBackup(members);
             if (holdsSameLease(state, id)) {
-                commitBackup(outcome, state.getPinnedSessions(id), context.getSuspectObjects(), progress);
+                commitBackup(backup, state.getPinnedSessions(id), progress);
             }
-        } catch (CatalogRefusalException e) {
-            LOGGER.info("Stopped running {}: {}", id, e.getMessage());
         } catch (RuntimeException e) {
-            if (holdsSameLease(state, id)) {
+            if (!awaitResult(isStarted)) {
+                return false;
+            }
+            if (e instanceof CatalogRefusalException) {
+                LOGGER.info("Stopped running {}: {}", id, e.getMessage());
+            } else if (holdsSameLease(state, id)) {
                 abortAfterFailure(id, e, participants.get());
             }
         } finally {
             // After a takeover the attempts belong to the other manager.
-            if (catalog.getCachedState().findLease(id).isEmpty()) {
+            if (isStarted.getNow(false)
+                    && catalog.getCachedState().findLease(id).isEmpty()) {
                 storeFailureCounts.remove(id);
                 List<ClusterMember> endedMembers = participants.get();
                 dependencies.storeExecutor().execute(() -> releaseNodes(dependencies, id, endedMembers));
             }
         }
+        return true;
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+        return LoopFutures.awaitResult(new EventLoop(dependencies.taskQueues().get()), future);
     }
 
     /**
@@ -163,21 +223,17 @@ public final class BackupLifecycle {
         return catalog.getCachedState().findLease(id).equals(stateAtStart.findLease(id));
     }
 
-    private void commitBackup(
-            BackupOutcome outcome,
-            List<SessionId> sessions,
-            ReferencedObjects suspectObjects,
-            BackupProgress progress) {
+    private void commitBackup(AuditedBackup backup, List<SessionId> sessions, BackupProgress progress) {
         progress.beginStep("commit");
-        // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
-        DamageRecorder recorder = new DamageRecorder(dependencies.store(), catalog);
-        recorder.recordDamage(managerId, suspectObjects);
-        BlobReference rootManifest = dependencies
-                .rootManifests()
-                .writeManifest(BackupId.parse(outcome.manifest().getBackupId()), outcome.manifest());
-        outcome.checkMetadataStored(dependencies.store());
-        recorder.appendCommit(outcome.createCommit(
-                dependencies.createLossCheck(catalog.getCachedState()), managerId, rootManifest, sessions));
+        BackupOutcome outcome = backup.outcome();
+        new DamageRecorder(dependencies.store(), catalog)
+                .appendCommit(
+                        outcome.createCommit(
+                                dependencies.createLossCheck(catalog.getCachedState()),
+                                managerId,
+                                backup.rootManifest(),
+                                sessions),
+                        backup.confirmed() ? backup.catalogState() : CatalogState.EMPTY);
         progress.beginStep("done");
         LOGGER.info(
                 "Backup {} is {} ({})",

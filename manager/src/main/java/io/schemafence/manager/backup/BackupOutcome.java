@@ -10,6 +10,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
@@ -18,8 +19,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.verify.LostObjects;
-import io.schemafence.store.ObjectStore;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +63,44 @@ record BackupOutcome(
         return !lacksCoverage(requireAllReplicas) && !unrestorableTables.hasTransientReason();
     }
 
+    /** Returns whether a table lacks replicas that the unsaved nodes may have. They would share a problem of all saved ones. */
+    boolean mayGainFromMoreNodes() {
+        return lacksCoverage(false)
+                || manifest.getNodesCount() == 0
+                || manifest.getTableProblemsList().stream()
+                        .filter(problem -> problem.getPreventsRestore()
+                                && TableProblems.REPLICA_KINDS.contains(problem.getKind())
+                                && !problem.getHostId().isEmpty()
+                                && !SystemKeyspaces.contains(problem.getKeyspace()))
+                        .anyMatch(problem ->
+                                BitSet.valueOf(problem.getNodeBitmap().toByteArray())
+                                                .cardinality()
+                                        < manifest.getNodesCount());
+    }
+
+    /** Throws {@link BackupFailedException} if this lacks coverage or omits every table. */
+    void checkUsableAsPoint(CapturedMetadata metadata, boolean requireAllReplicas) {
+        if (reason != null && (lacksCoverage(requireAllReplicas) || omitsAllTables(metadata))) {
+            throw new BackupFailedException(reason.code(), reason.message());
+        }
+    }
+
+    private boolean omitsAllTables(CapturedMetadata metadata) {
+        return TableProblems.findUncoveredTableIds(manifest).stream()
+                        .filter(id -> metadata.findUserTable(id.toBytes(), getSelection())
+                                .isPresent())
+                        .count()
+                == metadata.countUserTables(getSelection());
+    }
+
+    TableSelection getSelection() {
+        return new TableSelection(manifest.getIncludesList(), manifest.getExcludesList());
+    }
+
+    BackupOutcome withManifest(RootManifest newManifest) {
+        return new BackupOutcome(newManifest, status, reason, unrestorableTables);
+    }
+
     BackupEvents.BackupCommitted createCommit(
             LossCheck lossCheck, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
         List<SavedNode> nodes = manifest.getNodesList();
@@ -102,16 +140,5 @@ record BackupOutcome(
                 || manifest.getTableProblemsList().stream()
                         .anyMatch(problem -> problem.getPreventsRestore()
                                 && problem.getKeyspace().equals(SystemKeyspaces.AUTH));
-    }
-
-    /** Throws {@link BackupFailedException} if the store has lost a node manifest or the schema while other nodes uploaded. */
-    void checkMetadataStored(ObjectStore store) {
-        List<String> lostKeys = LostObjects.findLostMetadata(store, manifest);
-        if (!lostKeys.isEmpty()) {
-            throw new BackupFailedException(
-                    ReasonCode.REPOSITORY_ERROR,
-                    "The repository has lost object " + lostKeys.get(0)
-                            + ": it was rolled back, or the object was deleted");
-        }
     }
 }

@@ -2,11 +2,14 @@ package io.schemafence.manager.backup;
 
 import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.RoleCopy;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
@@ -14,13 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
- * Steps 2 to 6 of a backup, in the order of docs/design.md: snapshot, upload, barrier, capture and check. It writes
- * nothing to the catalog, so any manager can repeat it from the start.
+ * Steps 2 to 7 of a backup or recovery point, in the order of docs/design.md: snapshot, upload, barrier, capture, check
+ * and audit. It writes nothing to the catalog but damage, so any manager can repeat it from the start.
  */
 final class BackupProcedure {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupProcedure.class);
@@ -28,112 +33,121 @@ final class BackupProcedure {
     private static final int MAX_RESTORE_RETRY_COUNT = 3;
     private static final int MAX_PURGE_RETRY_COUNT = 10;
 
+    private sealed interface RoundResult {}
+
+    private record Saved(AuditedBackup backup) implements RoundResult {}
+
+    /** The nodes that need new snapshots have started them. All saved nodes are checked and finished again. */
+    private record Repeated(String reason) implements RoundResult {}
+
     private final BackupContext context;
     private final EventLoop loop;
     private final NodeGroup nodes;
     private final BackupProgress progress;
     private final TransactionBarrier transactions;
+    private final RoleCopier roles;
+    private final RootWriter roots;
     private final SchemaWriter schemaWriter;
     private Optional<Duration> barrierStartTime = Optional.empty();
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
-    private Optional<BackupOutcome> finalOutcome = Optional.empty();
+    private Optional<AuditedBackup> finalBackup = Optional.empty();
 
-    /** Whether the nodes that were saved so far have not sufficed for a final outcome. */
-    private boolean needsMoreNodes;
+    private int truncationRetryCount;
+    private int restoreRetryCount;
+    private int purgeRetryCount;
 
     BackupProcedure(BackupContext context, NodeGroup nodes, BackupProgress progress) {
         this.context = context;
         this.nodes = nodes;
         this.progress = progress;
         loop = context.loop;
-        transactions = new TransactionBarrier(context);
+        transactions = new TransactionBarrier(context, nodes);
+        roles = new RoleCopier(context, nodes);
+        roots = new RootWriter(context, nodes, progress);
         schemaWriter = new SchemaWriter(context);
     }
 
-    /** Returns what to commit. Every object that its manifest references is stored. */
-    BackupOutcome runBackup(List<ClusterMember> members) throws InterruptedException {
-        transactions.startBarrier(members);
+    /** Returns what to commit. Its root manifest is stored, and so is every object that it references. */
+    AuditedBackup runBackup(List<ClusterMember> members) throws InterruptedException {
+        progress.trackNodes(loop, nodes);
+        List<NodeDriver> drivers = nodes.addMembers(members);
+        progress.beginStep("snapshot");
+        transactions.startBarrier(drivers);
         // Each node uploads from the end of its own snapshot, in parallel with all that follows.
-        nodes.addMembers(members);
-        int truncationRetryCount = 0;
-        int restoreRetryCount = 0;
-        int purgeRetryCount = 0;
+        drivers.forEach(NodeDriver::startAttempt);
         while (true) {
+            RoundResult result = runRound();
+            if (result instanceof Saved saved) {
+                return saved.backup();
+            }
+            LOGGER.atLevel(context.id.isPoint() ? Level.DEBUG : Level.INFO)
+                    .log("Backup {} {}", context.id, ((Repeated) result).reason());
             progress.beginStep("snapshot");
-            List<NodeSnapshot> snapshots = transactions.awaitNodes(nodes.awaitSnapshots(), this::isSkipped);
-            if (!transactions.precedesSnapshots(snapshots)) {
-                LOGGER.info(
-                        "Backup {} repeats its snapshots, because they preceded the transaction barrier", context.id);
-                nodes.repeatSnapshots();
-                continue;
-            }
-            var transactionAnswers = transactions.getAnswers(snapshots);
-            TruncationWatch truncationWatch = TruncationWatch.start(context, nodes, snapshots);
-
-            progress.beginStep("barrier");
-            SchemaFence fence = awaitBarrier(snapshots);
-            Optional<ProvenSchema> proven = fence.getProvenSchema();
-            if (proven.isEmpty() && context.id.isPoint()) {
-                throw new BackupFailedException(
-                        ReasonCode.BARRIER_FAILED,
-                        "The schema barrier failed: " + fence.getLastFailure().orElse(""));
-            }
-            CapturedMetadata metadata = proven.isPresent()
-                    ? proven.get().metadata()
-                    : fence.captureWithoutProof().orElseGet(() -> CapturedMetadata.createUnknown(nodes.getMembers()));
-            nodes.addMembers(metadata.response().getMembersList());
-
-            progress.beginStep("check");
-            TruncationWatch.Result truncations = truncationWatch.awaitResult(metadata);
-            if (!truncations.mixedTables().isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
-                LOGGER.info(
-                        "Backup {} repeats its snapshots, because tables {} were truncated",
-                        context.id,
-                        truncations.mixedTables());
-                nodes.repeatSnapshots();
-                continue;
-            }
-
-            RestoreOverlap restores = context.findRestoreOverlap(metadata, snapshots);
-            if (restores.needsNewSnapshots() && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
-                LOGGER.info("Backup {} repeats its snapshots, because a restore may have ended since", context.id);
-                nodes.repeatSnapshots();
-                continue;
-            }
-
-            Set<TableId> purgedTables = nodes.invalidatePurgedBases(snapshots);
-            if (!purgedTables.isEmpty()) {
-                String reason = "purged tombstones in the bases of tables " + purgedTables + " could hide writes";
-                if (purgeRetryCount++ == MAX_PURGE_RETRY_COUNT) {
-                    throw new BackupFailedException(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + reason);
-                }
-                LOGGER.info("Backup {} repeats its snapshots, because {}", context.id, reason);
-                nodes.repeatSnapshots();
-                continue;
-            }
-
-            progress.beginStep("schema");
-            Optional<FencedSnapshots.Proof> proof =
-                    proven.isPresent() ? Optional.of(storeSchema(proven.get())) : Optional.empty();
-
-            progress.beginStep("upload");
-            Optional<BackupOutcome> outcome = collectManifests(new FencedSnapshots(
-                    snapshots,
-                    metadata,
-                    proof,
-                    fence.getLastFailure().orElse(""),
-                    truncations,
-                    transactionAnswers,
-                    restores.restoreIdsByTable(),
-                    proven.isPresent() ? context.findTablesDroppedByRestores(metadata) : List.of()));
-            if (outcome.isPresent()) {
-                return outcome.get();
-            }
         }
     }
 
-    private boolean isSkipped(NodeSnapshot snapshot) {
-        return !needsMoreNodes && nodes.isSkipped(snapshot);
+    private RoundResult runRound() throws InterruptedException {
+        nodes.beginRound();
+        transactions.awaitNodes();
+        List<NodeSnapshot> snapshots = nodes.getSnapshots();
+        if (snapshots.isEmpty()) {
+            return new Repeated("has lost all of its snapshots");
+        }
+        if (!transactions.precedesSnapshots(snapshots)) {
+            return repeatSnapshots("they preceded the transaction barrier");
+        }
+        var transactionAnswers = transactions.getAnswers(snapshots);
+        PurgeCheck purges = new PurgeCheck(nodes.streamRound(), context.dependencies.settings());
+        TruncationWatch truncationWatch = TruncationWatch.start(context, nodes, purges);
+
+        progress.beginStep("barrier");
+        SchemaFence fence = awaitBarrier(snapshots);
+        Optional<ProvenSchema> proven = fence.getProvenSchema();
+        CapturedMetadata metadata = proven.isPresent()
+                ? proven.get().metadata()
+                : fence.captureWithoutProof().orElseGet(() -> CapturedMetadata.createUnknown(nodes.getMembers()));
+        nodes.applyMetadata(metadata);
+        // Another manager may have started a restore before the capture.
+        CompletableFuture<CatalogState> catalogState = context.readCatalog();
+
+        progress.beginStep("check");
+        TruncationWatch.Result truncations = truncationWatch.awaitResult(metadata);
+        if (!truncations.mixedTables().isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
+            return repeatSnapshots("tables " + truncations.mixedTables() + " were truncated");
+        }
+        if (context.mayMissEndOfRestore(metadata, snapshots) && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
+            return repeatSnapshots("a restore may have ended since");
+        }
+        Set<TableId> purgedTables = purges.findAffectedTables(truncations.lastStates());
+        if (nodes.repeatPurgedSnapshots(purgedTables)) {
+            String reason = "purged tombstones in the bases of tables " + purgedTables + " could hide writes";
+            if (purgeRetryCount++ == MAX_PURGE_RETRY_COUNT) {
+                throw new BackupFailedException(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + reason);
+            }
+            return new Repeated("repeats its snapshots, because " + reason);
+        }
+
+        progress.beginStep("schema");
+        context.awaitStartRecord();
+        roles.startCopies(metadata);
+        Optional<FencedSnapshots.Proof> proof = requestManifests(proven, truncations);
+
+        progress.beginStep("upload");
+        CatalogState current = context.awaitResult(catalogState);
+        return collectManifests(new FencedSnapshots(
+                snapshots,
+                metadata,
+                proof,
+                fence.getLastFailure().orElse(""),
+                truncations,
+                transactionAnswers,
+                context.findRestoreOverlap(metadata, snapshots, current).restoreIdsByTable(),
+                proven.isPresent() ? context.findTablesDroppedByRestores(metadata, current) : List.of()));
+    }
+
+    private Repeated repeatSnapshots(String cause) {
+        nodes.repeatSnapshots();
+        return new Repeated("repeats its snapshots, because " + cause);
     }
 
     private SchemaFence awaitBarrier(List<NodeSnapshot> snapshots) throws InterruptedException {
@@ -145,62 +159,89 @@ final class BackupProcedure {
                         && nodes.haveUploadsSettled()));
         // Consecutive failed barriers share one timeout.
         barrierStartTime = fence.getProvenSchema().isPresent() ? Optional.empty() : Optional.of(startTime);
+        if (fence.getProvenSchema().isEmpty() && context.id.isPoint()) {
+            throw new BackupFailedException(
+                    ReasonCode.BARRIER_FAILED,
+                    "The schema barrier failed: " + fence.getLastFailure().orElse(""));
+        }
         return fence;
     }
 
-    private FencedSnapshots.Proof storeSchema(ProvenSchema proven) throws InterruptedException {
+    /** Returns once the schema is stored, while the nodes write their manifests. */
+    private Optional<FencedSnapshots.Proof> requestManifests(
+            Optional<ProvenSchema> proven, TruncationWatch.Result truncations) throws InterruptedException {
+        FinishAttemptRequest arguments = FinishAttemptRequest.newBuilder()
+                .setSaveNodeSchema(proven.isEmpty())
+                .addAllOmittedTableIds(truncations.emptiedTables().stream()
+                        .map(TableId::toBytes)
+                        .toList())
+                .build();
+        if (proven.isEmpty()) {
+            nodes.requestManifests((endpoint, ids) -> context.dependencies
+                    .agents()
+                    .finishAttempt(
+                            endpoint, ids.toBuilder().mergeFrom(arguments).build()));
+            return Optional.empty();
+        }
+        checkSelection(proven.get().metadata());
+        SchemaWrite write = schemaWriter.startWrite(proven.get());
+        nodes.requestManifests((endpoint, ids) -> write.finishAttempt(
+                endpoint, ids.toBuilder().mergeFrom(arguments).build()));
+        return Optional.of(new FencedSnapshots.Proof(proven.get().barrier(), write.awaitReference()));
+    }
+
+    private void checkSelection(CapturedMetadata metadata) {
         try {
             // A table that one team has dropped must not stop a schedule that names other tables too.
             if (context.parameters.slot() == null && !context.id.isPoint()) {
-                proven.metadata().checkSelection(context.parameters.selection());
+                metadata.checkSelection(context.parameters.selection());
             } else {
-                proven.metadata().checkAnyTableMatches(context.parameters.selection());
+                metadata.checkAnyTableMatches(context.parameters.selection());
             }
         } catch (IllegalArgumentException e) {
             throw new BackupFailedException(ReasonCode.NO_MATCHING_TABLES, String.valueOf(e.getMessage()));
         }
-        return new FencedSnapshots.Proof(
-                proven.barrier(), schemaWriter.startWrite(proven).awaitReference());
     }
 
-    /** Returns empty if a node has taken a snapshot after the barrier began, which needs a new barrier. */
-    private Optional<BackupOutcome> collectManifests(FencedSnapshots fenced) throws InterruptedException {
+    /** Decides, from the manifests of the round, whether the backup ends or needs further nodes. */
+    private RoundResult collectManifests(FencedSnapshots fenced) throws InterruptedException {
         RootManifestAssembler assembler = new RootManifestAssembler(
                 context.id,
                 fenced.metadata().excludeUnscheduledTables(context.parameters.selection(), listSavedSelections()),
                 fenced,
                 fenced.metadata().findTablesExcludedInOtherCase(context.parameters.selection()));
         boolean requireAllReplicas = context.parameters.requireAllReplicas();
-        boolean saveNodeSchemas = fenced.proof().isEmpty();
+        PlacementHistory placements = fenced.metadata().response().getPlacementHistory();
         while (true) {
-            List<StoredNode> stored =
-                    nodes.awaitManifests(fenced.snapshots(), fenced.createFinishArguments(saveNodeSchemas));
-
+            progress.beginStep("upload");
+            List<StoredNode> stored = nodes.awaitManifests();
             stored.forEach(node -> context.addSuspectObjects(node.manifest()));
             Map<HostId, String> missingReasons = nodes.explainMissingNodes();
             Function<List<RoleCopy>, BackupOutcome> decideOutcome = roleCopies -> BackupOutcome.decideOutcome(
                     assembler.assembleManifest(stored, missingReasons, roleCopies), requireAllReplicas, fenced);
             BackupOutcome outcome = decideOutcome.apply(List.of());
-            if (needsLossCheck(outcome)
-                    && nodes.repeatProvisionalSnapshots(
-                            fenced.metadata().response().getPlacementHistory())) {
-                needsMoreNodes = true;
-                return Optional.empty();
+            if (needsLossCheck(outcome) && nodes.repeatProvisionalSnapshots(placements)) {
+                return new Repeated("repeats the snapshots of the nodes that have since checked their disks");
             }
-            if (outcome.isFinal(requireAllReplicas) && !stored.isEmpty()) {
-                finalOutcome = Optional.of(completeRoles(outcome, decideOutcome));
+            if (finalBackup.isEmpty() && outcome.mayGainFromMoreNodes() && nodes.recallNodes()) {
+                return new Repeated("waits for the nodes that it had left out, because coverage needs them");
             }
-            needsMoreNodes = finalOutcome.isEmpty();
-            if (!nodes.listSnapshotsOutside(fenced.snapshots()).stream().allMatch(this::isSkipped)) {
-                return Optional.empty();
+            boolean isFinal = outcome.isFinal(requireAllReplicas) && !stored.isEmpty();
+            if (isFinal) {
+                Optional<AuditedBackup> audited = writeRoot(outcome, decideOutcome, stored, fenced.metadata());
+                if (audited.isEmpty()) {
+                    continue;
+                }
+                finalBackup = audited;
             }
-            if (finalOutcome.isPresent()) {
-                return finalOutcome;
+            if (nodes.hasLateSnapshots() && !(isFinal && nodes.areSavedNodesSufficient())) {
+                return new Repeated("repeats its barrier for a later snapshot");
             }
-            if (outcome.lacksCoverage(false)
-                    && nodes.repeatProvisionalSnapshots(
-                            fenced.metadata().response().getPlacementHistory())) {
-                return Optional.empty();
+            if (finalBackup.isPresent()) {
+                return new Saved(isFinal ? finalBackup.get() : roots.checkAgain(finalBackup.get()));
+            }
+            if (outcome.lacksCoverage(false) && nodes.repeatProvisionalSnapshots(placements)) {
+                return new Repeated("repeats the snapshots of the nodes that have since checked their data gaps");
             }
             if ((stored.isEmpty() || outcome.lacksCoverage(requireAllReplicas))
                     && nodes.awaitStraggler(stored.size())) {
@@ -209,8 +250,25 @@ final class BackupProcedure {
             if (stored.isEmpty()) {
                 throw nodes.createNoNodeFailure();
             }
-            return Optional.of(completeRoles(outcome, decideOutcome));
+            Optional<AuditedBackup> audited = writeRoot(outcome, decideOutcome, stored, fenced.metadata());
+            if (audited.isPresent()) {
+                return new Saved(audited.get());
+            }
         }
+    }
+
+    /** Returns empty if one of {@code stored} has left the round. */
+    private Optional<AuditedBackup> writeRoot(
+            BackupOutcome outcome,
+            Function<List<RoleCopy>, BackupOutcome> decideOutcome,
+            List<StoredNode> stored,
+            CapturedMetadata metadata)
+            throws InterruptedException {
+        if (context.id.isPoint()) {
+            outcome.checkUsableAsPoint(metadata, context.parameters.requireAllReplicas());
+        }
+        List<RoleCopy> copies = roles.awaitCopies(outcome.manifest());
+        return roots.writeRoot(copies.isEmpty() ? outcome : decideOutcome.apply(copies), stored);
     }
 
     /** An unchecked backup is refused as {@code latest} until the next one. A point soon has a successor. */
@@ -230,11 +288,5 @@ final class BackupProcedure {
                 .filter(policy -> context.id.isPoint())
                 .map(LogPolicy::getLoggedSelections)
                 .orElse(List.of(context.parameters.selection()));
-    }
-
-    private BackupOutcome completeRoles(BackupOutcome outcome, Function<List<RoleCopy>, BackupOutcome> decideOutcome)
-            throws InterruptedException {
-        List<RoleCopy> copies = RoleCopier.copyMissingRoles(context, outcome.manifest());
-        return copies.isEmpty() ? outcome : decideOutcome.apply(copies);
     }
 }

@@ -1,8 +1,11 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Maps;
 import io.schemafence.manager.eventloop.EventLoop;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.BackupView;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ public final class BackupProgress {
     private static final Duration PUBLISH_INTERVAL = Duration.ofMillis(200);
 
     private final Map<String, Long> stepNanos = new LinkedHashMap<>();
+    private final Map<String, Long> auditMillisByHostId = new HashMap<>();
     private long stepStartNanos = System.nanoTime();
     private volatile String step = "start";
     private volatile List<BackupView.NodeView> nodeViews = List.of();
@@ -35,6 +39,22 @@ public final class BackupProgress {
 
     BackupView addToView(BackupView view) {
         return view.withProgress(step, nodeViews);
+    }
+
+    void recordAudit(HostId hostId, long requestMillis) {
+        auditMillisByHostId.put(hostId.toString(), requestMillis);
+    }
+
+    /** Returns whether the backup was committed. */
+    boolean isDone() {
+        return step.equals("done");
+    }
+
+    /** Adds the times that the root manifest lacks. The backup must be done. */
+    BackupView addStepTimes(BackupView view) {
+        return view.withStepTimes(
+                new LinkedHashMap<>(Maps.transformValues(stepNanos, TimeUnit.NANOSECONDS::toMillis)),
+                auditMillisByHostId);
     }
 
     /** Returns the time that each finished step took, for the log. */

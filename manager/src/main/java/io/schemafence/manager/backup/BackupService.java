@@ -1,5 +1,7 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.schemafence.manager.cluster.ClusterUnavailableException;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.CoverageCheck;
@@ -43,6 +45,10 @@ import java.util.stream.Stream;
 /** Plans, starts, shows and cancels backups, and resumes those that the {@link OperationRunner} takes over. Thread-safe. */
 public final class BackupService {
     private final Map<BackupId, BackupProgress> progressById = new ConcurrentHashMap<>();
+    /** Holds the times of the steps that follow the root manifest, which are not stored. */
+    private final Cache<BackupId, BackupProgress> endedProgress =
+            CacheBuilder.newBuilder().maximumSize(64).build();
+
     private final BackupDependencies dependencies;
     private final OperationRunner runner;
     private final BackupLifecycle lifecycle;
@@ -54,15 +60,27 @@ public final class BackupService {
         runner.addResumer(this::prepareTakeover);
     }
 
-    /** Returns once the backup is in the catalog. Idempotent by the request's ID: see {@link BackupLifecycle#startBackup}. */
+    /** Returns once the backup is in the catalog. Idempotent by the request's ID: see {@link BackupStart#appendRecord}. */
     public BackupId startBackup(BackupRequest request) throws InterruptedException {
-        BackupLifecycle.StartedBackup started = lifecycle.startBackup(request);
-        started.state()
-                .findLease(request.id())
+        BackupId id = request.id();
+        BackupStart start = lifecycle.prepareStart(request);
+        OperationRunner.Task run = () -> runWithProgress(id, progress -> lifecycle.runBackup(start, progress));
+        boolean overlapsRecord = start.findProposedState().isPresent();
+        if (overlapsRecord) {
+            runner.startWithoutLease(id, run);
+        }
+        start.appendRecord();
+        start.getState()
+                .findLease(id)
                 .filter(lease -> lease.managerId().equals(runner.getManagerId()))
-                .ifPresent(lease ->
-                        runner.startOperation(request.id(), lease, createOperation(request.id(), started.members())));
-        return request.id();
+                .ifPresent(lease -> {
+                    if (overlapsRecord) {
+                        runner.assignLease(id, lease);
+                    } else {
+                        runner.startOperation(id, lease, unused -> run.run());
+                    }
+                });
+        return id;
     }
 
     /** Returns the backup once it has ended, or with its progress after {@code timeout}, which may be zero. */
@@ -192,7 +210,12 @@ public final class BackupService {
         BackupView view =
                 BackupViews.showBackup(dependencies.rootManifests()::readManifest, state, state.getBackup(id));
         BackupProgress progress = progressById.get(id);
-        return progress != null && view.status() == BackupStatus.RUNNING ? progress.addToView(view) : view;
+        if (progress != null && view.status() == BackupStatus.RUNNING) {
+            return progress.addToView(view);
+        }
+        return Optional.ofNullable(endedProgress.getIfPresent(id))
+                .map(ended -> ended.addStepTimes(view))
+                .orElse(view);
     }
 
     private Optional<Operation> prepareTakeover(OperationId id, CatalogState state) {
@@ -207,14 +230,25 @@ public final class BackupService {
     }
 
     private Operation createOperation(BackupId id, List<ClusterMember> members) {
-        return lease -> {
-            BackupProgress progress = new BackupProgress();
-            progressById.put(id, progress);
-            try {
-                lifecycle.runBackup(id, members, progress);
-            } finally {
-                progressById.remove(id);
+        return lease -> runWithProgress(id, progress -> lifecycle.resumeBackup(id, members, progress));
+    }
+
+    private void runWithProgress(BackupId id, BackupRun run) throws InterruptedException {
+        BackupProgress progress = new BackupProgress();
+        progressById.put(id, progress);
+        try {
+            run.runBackup(progress);
+        } finally {
+            // A second request with the same ID runs nothing.
+            if (progress.isDone()) {
+                endedProgress.put(id, progress);
             }
-        };
+            progressById.remove(id);
+        }
+    }
+
+    @FunctionalInterface
+    private interface BackupRun {
+        void runBackup(BackupProgress progress) throws InterruptedException;
     }
 }

@@ -46,19 +46,21 @@ public final class BackupWarmUp {
 
     private static void runProcedure(BackupDependencies dependencies, Clock clock) throws InterruptedException {
         BackupRequest request = new BackupRequest(ACTOR, TableSelection.ALL);
-        BackupLifecycle.StartedBackup started = new BackupLifecycle(dependencies, ACTOR, clock).startBackup(request);
-        BackupContext context =
-                new BackupContext(dependencies, request.id(), started.state(), TIMEOUT, Optional.empty());
-        BackupOutcome outcome =
-                new BackupProcedure(context, new NodeGroup(context), new BackupProgress()).runBackup(started.members());
+        BackupStart start = new BackupLifecycle(dependencies, ACTOR, clock).prepareStart(request);
+        start.appendRecord();
+        BackupContext context = new BackupContext(
+                dependencies, request.id(), start.getState(), Duration.ZERO, TIMEOUT, Optional.empty());
+        AuditedBackup backup =
+                new BackupProcedure(context, new NodeGroup(context), new BackupProgress()).runBackup(start.members);
         dependencies
                 .catalog()
                 .append(
                         ACTOR,
-                        outcome.createCommit(
-                                dependencies.createLossCheck(started.state()),
-                                ACTOR,
-                                dependencies.rootManifests().writeManifest(context.id, outcome.manifest()),
-                                List.of()));
+                        backup.outcome()
+                                .createCommit(
+                                        dependencies.createLossCheck(start.getState()),
+                                        ACTOR,
+                                        backup.rootManifest(),
+                                        List.of()));
     }
 }

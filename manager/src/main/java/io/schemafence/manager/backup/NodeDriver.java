@@ -6,7 +6,9 @@ import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
+import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.AttemptId;
@@ -14,25 +16,27 @@ import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.TablePurge;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.store.StoreErrorKind;
-import io.schemafence.store.StoreException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes one node through its snapshot, upload and manifest, and starts a new attempt when one is lost. It keeps trying
- * until the backup ends; {@link NodeGroup} decides how long the backup waits for it. Runs on the event loop.
+ * Takes one node through its snapshot, upload, manifest and audit, and starts a new attempt when one is lost. It keeps
+ * trying until the backup ends; {@link NodeGroup} decides how long the backup waits for it. Runs on the event loop.
  */
 final class NodeDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeDriver.class);
@@ -55,37 +59,81 @@ final class NodeDriver {
         SAVED
     }
 
+    /** The steps whose ends are timed, each with what a node that has not ended it is doing. */
+    enum Step {
+        SNAPSHOT("taking its snapshot"),
+        UPLOAD("uploading"),
+        CHECK("reporting its truncations"),
+        MANIFEST("uploading"),
+        AUDIT("auditing its objects");
+
+        final String activity;
+
+        Step(String activity) {
+            this.activity = activity;
+        }
+    }
+
+    /** Sends one round's {@code FinishAttempt}, given a request that has only the IDs. */
+    @FunctionalInterface
+    interface FinishCall {
+        CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request);
+    }
+
     private final BackupContext context;
     private final EventLoop loop;
     private final AgentClient agents;
+    private final Cluster cluster;
     private final ClusterMember member;
     private final NodeLiveness liveness;
+    private final Supplier<StartAttemptRequest.Builder> startRequests;
     private Phase phase = Phase.CONNECTING;
     /** Answers and timers that belong to an earlier attempt are ignored. */
     private AttemptId attemptId = AttemptId.generate();
 
+    private final Map<Step, Duration> endTimes = new EnumMap<>(Step.class);
     private final Set<TableId> invalidBaseIds = new HashSet<>();
     private final Stopwatch sinceSnapshotStart = Stopwatch.createUnstarted();
     private List<TablePurge> purges = List.of();
     private int failedAttemptCount;
-    private boolean catchingUp;
-
+    private int unsavedTableCount;
+    private boolean pinLimited;
+    private boolean probing;
     private Optional<NodeState> firstState = Optional.empty();
     private Optional<NodeSnapshot> snapshot = Optional.empty();
     private Optional<NodeState> stateAfter = Optional.empty();
-    private Optional<FinishAttemptRequest> finishRequest = Optional.empty();
-    private Optional<StoredNode> stored = Optional.empty();
+    private Optional<FinishCall> finishCall = Optional.empty();
+    private Optional<NodeAudit> audit = Optional.empty();
+    /** Counts the requests for a state or a manifest, so that the answer to an earlier one is ignored. */
+    private int stateRequestCount;
 
-    NodeDriver(BackupContext context, ClusterMember member, NodeLiveness liveness) {
+    private int finishRequestCount;
+
+    /** {@code startRequests} returns the arguments of the node's next attempt, other than its ID. */
+    NodeDriver(
+            BackupContext context,
+            ClusterMember member,
+            NodeLiveness liveness,
+            Supplier<StartAttemptRequest.Builder> startRequests) {
         this.context = context;
         this.member = member;
         this.liveness = liveness;
+        this.startRequests = startRequests;
         loop = context.loop;
         agents = context.dependencies.agents();
+        cluster = context.dependencies.cluster();
     }
 
     ClusterMember getMember() {
         return member;
+    }
+
+    HostId getHostId() {
+        return HostId.fromBytes(member.getHostId());
+    }
+
+    String getEndpoint() {
+        return cluster.getEndpoint(member);
     }
 
     NodeLiveness getLiveness() {
@@ -97,21 +145,32 @@ final class NodeDriver {
         return failedAttemptCount < MAX_AWAITED_ATTEMPT_COUNT && liveness.isAwaited();
     }
 
-    /** Returns {@link NodeState#getCatchingUp} as of the last snapshot's start. */
-    boolean isCatchingUp() {
-        return catchingUp;
+    /** Returns the number of tables that the current snapshot lacks. */
+    int getUnsavedTableCount() {
+        return unsavedTableCount;
+    }
+
+    /** Returns whether the current snapshot lacks tables because its request had {@code max_pin_bytes}. */
+    boolean exceedsPinLimit() {
+        return pinLimited && unsavedTableCount > 0;
     }
 
     Phase getPhase() {
         return phase;
     }
 
-    UploadProgress getProgress() {
-        return liveness.getProgress();
+    /** Returns the loop's time at which the current attempt ended {@code step}. */
+    Optional<Duration> findEndTime(Step step) {
+        return step == Step.AUDIT ? audit.flatMap(NodeAudit::findEndTime) : Optional.ofNullable(endTimes.get(step));
     }
 
     Optional<NodeSnapshot> getSnapshot() {
         return snapshot;
+    }
+
+    /** Returns the state before the current snapshot, or else the last that this manager has read. */
+    Optional<NodeState> findKnownState() {
+        return snapshot.map(NodeSnapshot::stateBefore).or(() -> cluster.findLastState(member));
     }
 
     /** Returns the answer to the last {@link #requestStateAfter}. */
@@ -120,16 +179,16 @@ final class NodeDriver {
     }
 
     /**
-     * Returns whether to wait for {@link #getStateAfter}. The timeout discards the attempt of a node that coverage may need,
-     * so the shorter one of an optional node applies only until an attempt has failed.
+     * Returns whether to wait for an answer without which the attempt is discarded. Coverage may need the node, so the
+     * shorter timeout of an optional node applies only until an attempt has failed.
      */
-    boolean isStateAfterAwaited() {
-        return stateAfter.isEmpty()
-                && (failedAttemptCount == 0 ? liveness.isAwaited() : liveness.isAwaitedWithFullTimeout());
+    boolean isAnswerAwaited() {
+        return failedAttemptCount == 0 ? liveness.isAwaited() : liveness.isAwaitedWithFullTimeout();
     }
 
-    Optional<StoredNode> getStored() {
-        return stored;
+    /** Returns the node's manifest with its audit, once the phase is {@link Phase#SAVED}. */
+    Optional<NodeAudit> getAudit() {
+        return audit;
     }
 
     /** Returns the purges of the current snapshot, with their present ages. */
@@ -139,91 +198,195 @@ final class NodeDriver {
                 .toList();
     }
 
-    /** Has later attempts discard the bases of those of {@code tableIds} that have purged tombstones. */
-    void invalidatePurgedBases(Set<TableId> tableIds) {
-        purges.stream()
+    /** Has later attempts discard the bases of those of {@code tableIds} that have purged tombstones, and returns whether there is one. */
+    boolean invalidatePurgedBases(Set<TableId> tableIds) {
+        List<TableId> purgedIds = purges.stream()
                 .map(purge -> TableId.fromBytes(purge.getTableId()))
                 .filter(tableIds::contains)
-                .forEach(invalidBaseIds::add);
+                .toList();
+        invalidBaseIds.addAll(purgedIds);
+        return !purgedIds.isEmpty();
     }
 
-    /** Starts a new attempt, which supersedes the current one. */
+    /** Starts a new attempt, which supersedes the current one. It skips the read of the state if the node was usable. */
     void startAttempt() {
+        Optional<NodeState> usableState = cluster.findLastState(member)
+                .filter(state -> member.getAlive() && liveness.getFailure().isEmpty() && isUsable(state));
+        if (phase != Phase.SNAPSHOTTING) {
+            liveness.expectAnswer();
+        }
         discardAttempt(Phase.CONNECTING);
-        callAgent(() -> readState().thenApply(Cluster::requireReady), this::takeSnapshot);
-    }
-
-    /** Discards the attempt because its truncation records could not be read in time, and tries again. */
-    void abandonAttempt() {
-        handleFailure(AgentException.Kind.FAILED, "the node stopped answering after its snapshot");
-    }
-
-    void requestStateAfter() {
-        stateAfter = Optional.empty();
-        liveness.expectAnswer();
-        callAgent(this::readState, state -> stateAfter = Optional.of(state));
-    }
-
-    /** Has the node check its headers and write its manifest once its upload is done. Idempotent. */
-    void finishAttempt(FinishAttemptRequest arguments) {
-        Optional<FinishAttemptRequest> request = Optional.of(arguments.toBuilder()
-                .setBackupId(context.id.value())
-                .setAttemptId(attemptId.value())
-                .build());
-        if (!request.equals(finishRequest)) {
-            finishRequest = request;
-            if (phase.compareTo(Phase.UPLOADED) >= 0) {
-                request.ifPresent(this::requestManifest);
-            }
+        if (usableState.isPresent()) {
+            takeSnapshot(usableState.get(), false);
+        } else {
+            connect();
         }
     }
 
-    private void requestManifest(FinishAttemptRequest request) {
-        phase = Phase.FINISHING;
-        stored = Optional.empty();
+    /** Discards the attempt, and tries again unless {@code kind} is permanent. */
+    void abandonAttempt(AgentException.Kind kind, String reason) {
+        handleFailure(kind, reason);
+    }
+
+    /** Reads the node's state, with its verdict on the purges that {@code checkedPurges} returns for each call. */
+    void requestStateAfter(Supplier<List<TablePurge>> checkedPurges) {
+        int requestNumber = ++stateRequestCount;
+        stateAfter = Optional.empty();
+        endTimes.remove(Step.CHECK);
         liveness.expectAnswer();
-        probeDuringPhase(Phase.FINISHING);
+        callAgent(() -> cluster.readNodeState(member, checkedPurges.get(), getStateTimeout()), state -> {
+            if (requestNumber == stateRequestCount) {
+                stateAfter = Optional.of(state);
+                endTimes.put(Step.CHECK, loop.getTime());
+            }
+        });
+    }
+
+    /** Has the node check its headers and write a manifest once its upload is done. That replaces any earlier manifest. */
+    void requestManifest(FinishCall call) {
+        int requestNumber = ++finishRequestCount;
+        finishCall = Optional.of(call);
+        discardManifest();
+        if (phase != Phase.UPLOADING) {
+            beginFinishing();
+        }
+        FinishAttemptRequest request = FinishAttemptRequest.newBuilder()
+                .setBackupId(context.id.value())
+                .setAttemptId(attemptId.value())
+                .build();
         callAgent(
-                () -> agents.finishAttempt(getEndpoint(), request)
-                        .thenApplyAsync(
-                                response -> StoredNode.read(context.dependencies.store(), response.getManifest()),
-                                context.dependencies.storeExecutor()),
-                node -> {
-                    if (finishRequest.equals(Optional.of(request))) {
-                        stored = Optional.of(node);
+                () -> call.finishAttempt(getEndpoint(), request)
+                        .thenApply(response -> Map.entry(StoredNode.decodeResponse(response), response)),
+                answer -> {
+                    if (requestNumber == finishRequestCount) {
                         phase = Phase.SAVED;
+                        endTimes.put(Step.MANIFEST, loop.getTime());
+                        endTimes.putIfAbsent(
+                                Step.UPLOAD,
+                                loop.getTime().minusMillis(answer.getValue().getUploadAgeMillis()));
+                        audit = Optional.of(new NodeAudit(context, this, attemptId, answer.getKey()));
                     }
                 });
     }
 
-    private void takeSnapshot(NodeState stateBefore) {
+    /** Makes an idempotent call, and repeats it until it is answered. Any other failure ends the attempt. */
+    <T> void callAgent(Supplier<CompletableFuture<T>> call, Consumer<T> onAnswer) {
+        observeCall(call.get(), onAnswer, (kind, message) -> {
+            if (kind == AgentException.Kind.NO_ANSWER) {
+                liveness.recordFailure(message, false);
+                scheduleForAttempt(liveness.getReconnectDelay(), () -> callAgent(call, onAnswer));
+            } else {
+                handleFailure(kind, message);
+            }
+        });
+    }
+
+    /** While a long call runs, distinguishes a node that is busy with it from one that is paused or cut off. */
+    void startProbes() {
+        if (!probing) {
+            probing = true;
+            scheduleForAttempt(context.waits.getProbeInterval(), this::sendProbe);
+        }
+    }
+
+    private void sendProbe() {
+        probing = false;
+        if (hasLongCall()) {
+            probing = true;
+            AttemptId caller = attemptId;
+            Consumer<Boolean> onEnd = isAnswered -> runForAttempt(caller, () -> {
+                // A late answer must not erase the failure that has ended the call.
+                if (isAnswered && hasLongCall()) {
+                    liveness.recordAnswer();
+                }
+                probing = false;
+                startProbes();
+            });
+            loop.onCompletion(
+                    cluster.probeNode(member, getStateTimeout()),
+                    state -> onEnd.accept(true),
+                    failure -> onEnd.accept(false));
+        }
+    }
+
+    private boolean hasLongCall() {
+        return switch (phase) {
+            case SNAPSHOTTING, UPLOADING, FINISHING -> true;
+            case SAVED -> audit.filter(NodeAudit::isRunning).isPresent();
+            case FAILED, CONNECTING, UPLOADED -> false;
+        };
+    }
+
+    private void connect() {
+        callAgent(
+                () -> cluster.readNodeState(member, getStateTimeout()).thenApply(NodeDriver::requireUsable), state -> {
+                    firstState = firstState.or(() -> Optional.of(state));
+                    takeSnapshot(state, true);
+                });
+    }
+
+    private static boolean isUsable(NodeState state) {
+        return state.getReady() && BackupProtocol.findMismatch(state).isEmpty();
+    }
+
+    private static NodeState requireUsable(NodeState state) {
+        BackupProtocol.findMismatch(state).ifPresent(mismatch -> {
+            throw new AgentException(AgentException.Kind.REFUSED, mismatch);
+        });
+        return Cluster.requireReady(state);
+    }
+
+    /** Unless {@code knownState} is fresh, a failure may only mean that the node has changed since, and is not counted. */
+    private void takeSnapshot(NodeState knownState, boolean isFresh) {
         phase = Phase.SNAPSHOTTING;
-        catchingUp = stateBefore.getCatchingUp();
-        firstState = firstState.or(() -> Optional.of(stateBefore));
-        probeDuringPhase(Phase.SNAPSHOTTING);
-        StartAttemptRequest request =
-                context.createStartRequest(HostId.fromBytes(member.getHostId()), attemptId).toBuilder()
-                        .addAllInvalidBaseTableIds(
-                                invalidBaseIds.stream().map(TableId::toBytes).toList())
-                        .build();
+        startProbes();
+        StartAttemptRequest request = startRequests
+                .get()
+                .setAttemptId(attemptId.value())
+                .setKnownTruncationDigest(knownState.getTruncationDigest())
+                .addAllInvalidBaseTableIds(
+                        invalidBaseIds.stream().map(TableId::toBytes).toList())
+                .build();
+        pinLimited = request.hasMaxPinBytes();
         sinceSnapshotStart.reset().start();
         // A repeated call could reach a restarted agent and capture other data under the same ID.
         observeCall(
-                agents.startAttempt(getEndpoint(), request),
-                response -> {
-                    snapshot = Optional.of(new NodeSnapshot(
-                            getEndpoint(),
-                            attemptId,
-                            new Epoch(response.getSnapshotEpoch()),
-                            firstState.orElseThrow(),
-                            stateBefore));
-                    purges = response.getPurgesList();
-                    phase = Phase.UPLOADING;
-                    liveness.expectProgress();
-                    probeDuringPhase(Phase.UPLOADING);
-                    pollProgress();
-                },
-                message -> handleFailure(AgentException.Kind.FAILED, message));
+                agents.startAttempt(getEndpoint(), request)
+                        .thenApply(response -> response.toBuilder()
+                                .setStateBefore(cluster.recordState(
+                                        member, knownState, requireUsable(response.getStateBefore())))
+                                .build()),
+                this::recordSnapshot,
+                (kind, message) -> {
+                    if (!isFresh && (kind.isOutage() || kind.isPermanent())) {
+                        discardAttempt(Phase.CONNECTING);
+                        connect();
+                    } else {
+                        handleFailure(kind, message);
+                    }
+                });
+    }
+
+    private void recordSnapshot(StartAttemptResponse response) {
+        firstState = firstState.or(() -> Optional.of(response.getStateBefore()));
+        snapshot = Optional.of(new NodeSnapshot(
+                getEndpoint(),
+                attemptId,
+                new Epoch(response.getSnapshotEpoch()),
+                firstState.orElseThrow(),
+                response.getStateBefore()));
+        purges = response.getPurgesList();
+        unsavedTableCount = response.getUnsavedTableIdsCount();
+        phase = Phase.UPLOADING;
+        endTimes.put(Step.SNAPSHOT, loop.getTime());
+        liveness.expectProgress();
+        scheduleForAttempt(context.waits.getFirstProgressDelay(), () -> {
+            if (phase == Phase.SAVED) {
+                scheduleForAttempt(RENEWAL_INTERVAL, this::pollProgress);
+            } else {
+                pollProgress();
+            }
+        });
     }
 
     private void pollProgress() {
@@ -239,7 +402,7 @@ final class NodeDriver {
                 case UPLOADED -> {
                     if (phase == Phase.UPLOADING) {
                         phase = Phase.UPLOADED;
-                        finishRequest.ifPresent(this::requestManifest);
+                        finishCall.ifPresent(call -> beginFinishing());
                     }
                     scheduleForAttempt(RENEWAL_INTERVAL, this::pollProgress);
                 }
@@ -251,33 +414,14 @@ final class NodeDriver {
         });
     }
 
-    /** Distinguishes a node that is busy with a long call from one that is paused or cut off. */
-    private void probeDuringPhase(Phase longPhase) {
-        scheduleForAttempt(context.waits.getProbeInterval(), () -> {
-            if (phase == longPhase) {
-                loop.onCompletion(
-                        readState(),
-                        state -> {
-                            // A late answer must not erase the failure that has ended the phase.
-                            if (phase == longPhase) {
-                                liveness.recordAnswer();
-                            }
-                            probeDuringPhase(longPhase);
-                        },
-                        failure -> probeDuringPhase(longPhase));
-            }
-        });
+    private void beginFinishing() {
+        phase = Phase.FINISHING;
+        liveness.expectAnswer();
+        startProbes();
     }
 
-    /** Makes an idempotent call, and repeats it until it is answered. */
-    private <T> void callAgent(Supplier<CompletableFuture<T>> call, Consumer<T> onAnswer) {
-        observeCall(call.get(), onAnswer, message -> {
-            liveness.recordFailure(message, false);
-            scheduleForAttempt(liveness.getReconnectDelay(), () -> callAgent(call, onAnswer));
-        });
-    }
-
-    private <T> void observeCall(CompletableFuture<T> call, Consumer<T> onAnswer, Consumer<String> onNoAnswer) {
+    private <T> void observeCall(
+            CompletableFuture<T> call, Consumer<T> onAnswer, BiConsumer<AgentException.Kind, String> onFailure) {
         AttemptId caller = attemptId;
         loop.onCompletion(
                 call,
@@ -289,27 +433,11 @@ final class NodeDriver {
                     }
                     onAnswer.accept(answer);
                 }),
-                failure -> runForAttempt(caller, () -> {
-                    AgentException.Kind kind = classifyFailure(failure);
-                    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-                    if (kind == AgentException.Kind.NO_ANSWER) {
-                        onNoAnswer.accept(message);
-                    } else {
-                        handleFailure(kind, message);
-                    }
-                }));
-    }
-
-    /** A store failure here is the manager's, from reading the node's manifest. Only a new attempt replaces a lost one. */
-    private static AgentException.Kind classifyFailure(Throwable failure) {
-        if (failure instanceof AgentException e) {
-            return e.getKind();
-        }
-        boolean isPermanent = failure instanceof StoreException e
-                && !e.getKind().isRetryable()
-                && e.getKind() != StoreErrorKind.NOT_FOUND
-                && e.getKind() != StoreErrorKind.CORRUPT;
-        return isPermanent ? AgentException.Kind.REFUSED : AgentException.Kind.FAILED;
+                failure -> runForAttempt(
+                        caller,
+                        () -> onFailure.accept(
+                                failure instanceof AgentException e ? e.getKind() : AgentException.Kind.FAILED,
+                                Objects.requireNonNullElse(failure.getMessage(), failure.toString()))));
     }
 
     private void handleFailure(AgentException.Kind kind, String message) {
@@ -324,7 +452,7 @@ final class NodeDriver {
                     member.getAddress(),
                     message);
         }
-        if (kind == AgentException.Kind.REFUSED || failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
+        if (kind.isPermanent() || failedAttemptCount >= MAX_FAILED_ATTEMPT_COUNT) {
             discardAttempt(Phase.FAILED);
         } else {
             discardAttempt(Phase.CONNECTING);
@@ -332,18 +460,27 @@ final class NodeDriver {
                     connecting
                             ? liveness.getReconnectDelay()
                             : RETRY_DELAY.multipliedBy(1L << (failedAttemptCount - 1)),
-                    this::startAttempt);
+                    this::connect);
         }
     }
 
     private void discardAttempt(Phase nextPhase) {
         phase = nextPhase;
         purges = List.of();
+        unsavedTableCount = 0;
+        probing = false;
         attemptId = AttemptId.generate();
         snapshot = Optional.empty();
         stateAfter = Optional.empty();
-        finishRequest = Optional.empty();
-        stored = Optional.empty();
+        finishCall = Optional.empty();
+        discardManifest();
+        endTimes.clear();
+    }
+
+    private void discardManifest() {
+        audit.ifPresent(NodeAudit::cancelAudit);
+        audit = Optional.empty();
+        endTimes.remove(Step.MANIFEST);
     }
 
     private void scheduleForAttempt(Duration delay, Runnable task) {
@@ -357,13 +494,7 @@ final class NodeDriver {
         }
     }
 
-    private CompletableFuture<NodeState> readState() {
-        return context.dependencies
-                .cluster()
-                .readNodeState(member, context.dependencies.settings().unreachableNodeTimeout());
-    }
-
-    private String getEndpoint() {
-        return context.dependencies.cluster().getEndpoint(member);
+    private Duration getStateTimeout() {
+        return context.dependencies.settings().unreachableNodeTimeout();
     }
 }

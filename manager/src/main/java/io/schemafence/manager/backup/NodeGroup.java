@@ -1,9 +1,12 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
+import io.schemafence.manager.backup.NodeDriver.Step;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.SavedReplica;
-import io.schemafence.protocol.agent.FinishAttemptRequest;
+import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.HostId;
@@ -14,19 +17,27 @@ import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** All nodes of one backup, and the rules for how long each step waits for them. Runs on the event loop. */
+/**
+ * All nodes of one backup, and the rules for how long each step waits for them. A <i>round</i> is the snapshots that
+ * precede one barrier. It only loses nodes: a later snapshot needs a new round. Runs on the event loop.
+ */
 final class NodeGroup {
     private static final Duration PROVISIONAL_POLL_INTERVAL = Duration.ofMillis(500);
     /** Exceeds the time for which a restarted node waits for its witnesses. */
@@ -34,19 +45,26 @@ final class NodeGroup {
 
     private final SortedMap<HostId, NodeDriver> drivers = new TreeMap<>();
     private final BackupContext context;
+    private final SlowNodeRule slowNodeRule;
     /** The runs of plugins that started before every current snapshot. */
     private final Set<Long> earlierRunIds;
+    /** Why {@link #slowNodeRule} has left out each node. No later step waits for it until {@link #recallNodes}. */
+    private final Map<NodeDriver, String> slowNodes = new HashMap<>();
 
+    private final Map<NodeDriver, AttemptId> round = new LinkedHashMap<>();
+    private boolean recalled;
     private int provisionalPollCount;
 
     NodeGroup(BackupContext context) {
         this.context = context;
+        slowNodeRule = new SlowNodeRule(context, drivers.values());
         earlierRunIds = new HashSet<>(context.getEarlierRunIds());
     }
 
-    /** Starts a snapshot on each member that is not part of the backup yet. */
-    void addMembers(List<ClusterMember> members) {
+    /** Adds the members that are not part of the backup yet, and returns them without an attempt. */
+    List<NodeDriver> addMembers(List<ClusterMember> members) {
         Set<HostId> previouslyMissing = context.getPreviouslyMissingNodes();
+        List<NodeDriver> added = new ArrayList<>();
         for (ClusterMember member : members) {
             HostId hostId = HostId.fromBytes(member.getHostId());
             if (ClusterView.mayHoldData(member) && !drivers.containsKey(hostId)) {
@@ -54,11 +72,19 @@ final class NodeGroup {
                         context,
                         member,
                         new NodeLiveness(
-                                context.loop, context.waits, !member.getAlive(), previouslyMissing.contains(hostId)));
+                                context.loop, context.waits, !member.getAlive(), previouslyMissing.contains(hostId)),
+                        () -> context.createStartRequest(hostId, drivers.size(), !recalled));
                 drivers.put(hostId, driver);
-                driver.startAttempt();
+                added.add(driver);
             }
         }
+        return added;
+    }
+
+    /** Takes the placements from {@code metadata}, and starts a snapshot on each member that only it lists. */
+    void applyMetadata(CapturedMetadata metadata) {
+        slowNodeRule.setMetadata(metadata);
+        addMembers(metadata.response().getMembersList()).forEach(NodeDriver::startAttempt);
     }
 
     List<ClusterMember> getMembers() {
@@ -66,56 +92,105 @@ final class NodeGroup {
     }
 
     /**
-     * Waits for the snapshots of the nodes that answer.
+     * Waits for the snapshots of the nodes that answer, and makes them the round.
      *
      * @throws BackupFailedException if no node takes one
      */
-    List<NodeSnapshot> awaitSnapshots() throws InterruptedException {
-        context.loop.runUntil(() -> hasSettled(Phase.UPLOADING));
-        // A repair can copy a row to a node after its snapshot, from one that then loses the row before its own.
-        while (earlierRunIds.addAll(findRunsWithLostData())) {
-            repeatSnapshots();
-            context.loop.runUntil(() -> hasSettled(Phase.UPLOADING));
+    void beginRound() throws InterruptedException {
+        while (true) {
+            awaitStep(
+                    Step.SNAPSHOT.activity,
+                    driver -> driver.findEndTime(Step.SNAPSHOT),
+                    () -> hasSettled(Phase.UPLOADING));
+            round.clear();
+            streamIncluded()
+                    .forEach(driver ->
+                            driver.getSnapshot().ifPresent(snapshot -> round.put(driver, snapshot.attemptId())));
+            // A repair can copy a row to a node after its snapshot, from one that then loses the row before its own.
+            if (earlierRunIds.addAll(findRunsWithLostData())) {
+                repeatSnapshots();
+            } else if (!round.isEmpty()) {
+                return;
+            } else if (!recallNodes()) {
+                throw createNoNodeFailure();
+            }
         }
-        List<NodeSnapshot> snapshots = getSnapshots();
-        if (snapshots.isEmpty()) {
-            throw createNoNodeFailure();
+    }
+
+    /** Returns the nodes that are still in the round. */
+    Stream<NodeDriver> streamRound() {
+        return round.keySet().stream().filter(this::isInRound);
+    }
+
+    List<NodeSnapshot> getSnapshots() {
+        return streamRound().map(driver -> driver.getSnapshot().orElseThrow()).toList();
+    }
+
+    /**
+     * Waits until {@code isSettled} holds, or leaves out the nodes that the {@link SlowNodeRule} does not wait for.
+     *
+     * @param activity what such a node is still doing
+     */
+    void awaitStep(String activity, Function<NodeDriver, Optional<Duration>> endTimes, BooleanSupplier isSettled)
+            throws InterruptedException {
+        if (!slowNodeRule.awaitStep(
+                driver -> isLeftOut(driver) ? Optional.empty() : endTimes.apply(driver), isSettled)) {
+            String suffix = " " + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
+            streamIncluded()
+                    .filter(driver -> endTimes.apply(driver).isEmpty())
+                    .toList()
+                    .forEach(driver -> slowNodes.put(
+                            driver,
+                            driver.getLiveness()
+                                    .getFailure()
+                                    .orElse("the node was still "
+                                            + (round.isEmpty() || isInRound(driver) ? activity : describePhase(driver))
+                                            + suffix)));
         }
-        return snapshots;
     }
 
-    private List<Long> findRunsWithLostData() {
-        return getSnapshots().stream()
-                .map(snapshot -> snapshot.stateBefore().getDataGaps())
-                .filter(DataGapReport::getHasLostData)
-                .map(DataGapReport::getRunId)
-                .toList();
+    /**
+     * Makes the next round wait for the nodes that were left out, and returns false if there is none. Those above the
+     * pin limit take new snapshots without it. The second call ends the {@link SlowNodeRule}, whose estimate has failed.
+     */
+    boolean recallNodes() {
+        if (drivers.values().stream().noneMatch(this::isLeftOut)) {
+            return false;
+        }
+        if (recalled) {
+            slowNodeRule.disableRule();
+        }
+        recalled = true;
+        round.clear();
+        slowNodes.clear();
+        drivers.values().stream().filter(NodeDriver::exceedsPinLimit).forEach(NodeDriver::startAttempt);
+        return true;
     }
 
-    List<NodeSnapshot> listSnapshotsOutside(List<NodeSnapshot> snapshots) {
-        Set<NodeDriver> included = streamDrivers(snapshots).collect(Collectors.toSet());
-        return drivers.values().stream()
-                .filter(driver -> !included.contains(driver))
-                .flatMap(driver -> driver.getSnapshot().stream())
-                .toList();
+    /** Returns whether a node that was not left out has taken a snapshot that the round lacks. */
+    boolean hasLateSnapshots() {
+        return streamIncluded().anyMatch(driver -> driver.getSnapshot().isPresent() && !isInRound(driver));
     }
 
-    /** Returns whether the node of {@code snapshot} is catching up, and is no longer awaited unless coverage needs it. */
-    boolean isSkipped(NodeSnapshot snapshot) {
-        return snapshot.stateBefore().getCatchingUp() && skipsCatchingUpNodes();
+    /** Returns whether the {@link SlowNodeRule} would wait for no other node than the saved ones of the round. */
+    boolean areSavedNodesSufficient() {
+        return slowNodeRule.areSufficient(streamSaved().toList());
     }
 
-    /** Returns the snapshots of the nodes' current attempts. */
-    private List<NodeSnapshot> getSnapshots() {
-        return drivers.values().stream()
-                .flatMap(driver -> driver.getSnapshot().stream())
-                .toList();
-    }
-
+    /** Repeats the snapshots of the nodes that were left out too, since they may be recalled. */
     void repeatSnapshots() {
         drivers.values().stream()
                 .filter(driver -> hasReached(driver, Phase.SNAPSHOTTING))
                 .forEach(NodeDriver::startAttempt);
+    }
+
+    /** Has the nodes whose bases of {@code tableIds} have purged tombstones take snapshots without those. Returns false if there is none. */
+    boolean repeatPurgedSnapshots(Set<TableId> tableIds) {
+        List<NodeDriver> affected = streamRound()
+                .filter(driver -> driver.invalidatePurgedBases(tableIds))
+                .toList();
+        affected.forEach(NodeDriver::startAttempt);
+        return !affected.isEmpty();
     }
 
     /**
@@ -123,116 +198,119 @@ final class NodeGroup {
      * finish take new ones, which may count. Returns false if there is no such node.
      */
     boolean repeatProvisionalSnapshots(PlacementHistory history) throws InterruptedException {
-        List<NodeSnapshot> provisional = getSnapshots().stream()
+        Predicate<NodeDriver> isProvisional = driver -> driver.getSnapshot()
                 .filter(snapshot -> SavedReplica.isProvisional(snapshot.stateBefore(), history))
-                .toList();
+                .isPresent();
         Predicate<NodeDriver> hasFinished = driver -> driver.getStateAfter()
                 .filter(state -> !SavedReplica.isProvisional(state, history))
                 .isPresent();
+        List<NodeDriver> provisional = streamIncluded().filter(isProvisional).toList();
         if (provisional.isEmpty() || provisionalPollCount >= MAX_PROVISIONAL_POLL_COUNT) {
             return false;
         }
         while (provisionalPollCount++ < MAX_PROVISIONAL_POLL_COUNT
-                && !streamDrivers(provisional).allMatch(hasFinished)) {
-            streamDrivers(provisional)
+                && !provisional.stream().filter(isProvisional).allMatch(hasFinished)) {
+            provisional.stream()
                     .filter(driver -> driver.getStateAfter().isPresent() && !hasFinished.test(driver))
-                    .forEach(NodeDriver::requestStateAfter);
-            Duration startTime = context.loop.getTime();
-            context.loop.runUntil(() -> context.loop.hasElapsed(PROVISIONAL_POLL_INTERVAL, startTime));
+                    .forEach(driver -> driver.requestStateAfter(List::of));
+            LoopFutures.awaitDelay(context.loop, PROVISIONAL_POLL_INTERVAL);
         }
         List<NodeDriver> finished =
-                streamDrivers(provisional).filter(hasFinished).toList();
+                provisional.stream().filter(isProvisional.and(hasFinished)).toList();
         finished.forEach(NodeDriver::startAttempt);
         return !finished.isEmpty();
     }
 
-    /** Asks the nodes of {@code snapshots} for their truncation records. */
-    void requestTruncations(List<NodeSnapshot> snapshots) {
-        streamDrivers(snapshots).forEach(NodeDriver::requestStateAfter);
+    /** Asks the nodes of the round for their truncation records, and for their verdicts on {@code purges}. */
+    void requestStates(PurgeCheck purges) {
+        streamRound().forEach(driver -> driver.requestStateAfter(purges::listPurges));
     }
 
-    /** Waits for {@link #requestTruncations}. A node that does not answer loses its snapshot, which cannot be checked. So does one that has restarted since it reported its data gaps. */
-    List<TruncationCheck.NodeStates> awaitTruncations(List<NodeSnapshot> snapshots) throws InterruptedException {
-        context.loop.runUntil(() -> streamDrivers(snapshots).noneMatch(NodeDriver::isStateAfterAwaited));
-        streamDrivers(snapshots)
-                .filter(driver -> driver.getStateAfter()
-                        .filter(state -> state.getDataGaps().getRunId()
-                                == driver.getSnapshot()
-                                        .orElseThrow()
-                                        .stateBefore()
-                                        .getDataGaps()
-                                        .getRunId())
-                        .isEmpty())
-                .forEach(NodeDriver::abandonAttempt);
-        return streamDrivers(snapshots)
-                .map(driver -> new TruncationCheck.NodeStates(
-                        driver.getSnapshot().orElseThrow().firstState(),
-                        driver.getSnapshot().orElseThrow().stateBefore(),
-                        driver.getStateAfter().orElseThrow()))
-                .toList();
-    }
-
-    /** Returns the tables that fail the {@link PurgeCheck}. The next snapshots do not use their purged bases. */
-    Set<TableId> invalidatePurgedBases(List<NodeSnapshot> snapshots) throws InterruptedException {
-        List<NodeDriver> current = streamDrivers(snapshots).toList();
-        Set<TableId> tableIds = PurgeCheck.findAffectedTables(
-                context,
-                current.stream().flatMap(driver -> driver.listPurges().stream()).toList(),
-                current.stream()
-                        .map(driver -> driver.getSnapshot().orElseThrow().endpoint())
-                        .toList());
-        current.forEach(driver -> driver.invalidatePurgedBases(tableIds));
-        return tableIds;
+    /** Waits for {@link #requestStates}. A node that does not answer leaves the round, because its snapshot cannot be checked. So does one that has restarted since it reported its data gaps. */
+    List<TruncationCheck.NodeStates> awaitStates() throws InterruptedException {
+        awaitRoundStep(
+                Step.CHECK,
+                () -> streamRound().noneMatch(driver -> driver.getStateAfter().isEmpty() && driver.isAnswerAwaited()));
+        List<TruncationCheck.NodeStates> states = new ArrayList<>();
+        for (NodeDriver driver : streamRound().toList()) {
+            NodeSnapshot snapshot = driver.getSnapshot().orElseThrow();
+            driver.getStateAfter()
+                    .filter(state -> state.getDataGaps().getRunId()
+                            == snapshot.stateBefore().getDataGaps().getRunId())
+                    .ifPresentOrElse(
+                            state -> states.add(new TruncationCheck.NodeStates(
+                                    snapshot.firstState(), snapshot.stateBefore(), state)),
+                            () -> driver.abandonAttempt(
+                                    AgentException.Kind.FAILED, "the node stopped answering after its snapshot"));
+        }
+        return states;
     }
 
     boolean haveUploadsSettled() {
         return hasSettled(Phase.UPLOADED);
     }
 
-    /**
-     * Has each node of {@code snapshots} write its manifest as soon as its upload is done, and waits for the nodes that
-     * answer.
-     */
-    List<StoredNode> awaitManifests(List<NodeSnapshot> snapshots, FinishAttemptRequest arguments)
-            throws InterruptedException {
-        streamDrivers(snapshots).forEach(driver -> driver.finishAttempt(arguments));
-        context.loop.runUntil(() -> haveUploadsSettled()
-                && drivers.values().stream()
-                        .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
-                                && driver.getLiveness().isAwaited()));
-        List<StoredNode> stored = streamDrivers(snapshots)
-                .flatMap(driver -> driver.getStored().stream())
+    /** Has each node of the round write its manifest as soon as its upload is done. */
+    void requestManifests(NodeDriver.FinishCall call) {
+        streamRound().forEach(driver -> driver.requestManifest(call));
+    }
+
+    /** Waits for {@link #requestManifests} on the nodes that answer, and returns their manifests. */
+    List<StoredNode> awaitManifests() throws InterruptedException {
+        awaitRoundStep(
+                Step.MANIFEST,
+                () -> streamRound()
+                                .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
+                                        && driver.getLiveness().isAwaited())
+                        && haveUploadsSettled());
+        return streamSaved()
+                .map(driver -> driver.getAudit().orElseThrow().getNode())
                 .toList();
-        stored.forEach(node -> node.checkNeededObjects(context));
-        return stored;
+    }
+
+    /** Returns the audits of those of {@code stored} that the round still has. */
+    List<NodeAudit> listAudits(List<StoredNode> stored) {
+        return stored.stream()
+                .map(node -> getDriver(node.getHostId()))
+                .filter(this::isInRound)
+                .flatMap(driver -> driver.getAudit().stream())
+                .toList();
+    }
+
+    /** Waits for the audits that were started. A node that does not answer leaves the round. */
+    void awaitAudits() throws InterruptedException {
+        awaitRoundStep(
+                Step.AUDIT,
+                () -> streamRound()
+                        .noneMatch(driver ->
+                                driver.getAudit().filter(NodeAudit::isAwaited).isPresent()));
+        streamRound()
+                .filter(driver -> driver.getAudit().filter(NodeAudit::isRunning).isPresent())
+                .toList()
+                .forEach(driver -> driver.abandonAttempt(
+                        AgentException.Kind.FAILED, "the node stopped answering after its upload"));
+    }
+
+    NodeDriver getDriver(HostId hostId) {
+        return Objects.requireNonNull(drivers.get(hostId));
     }
 
     /** Waits, past the deadline too, for one more node's upload. Returns false once no further one can be expected. */
     boolean awaitStraggler(int savedNodeCount) throws InterruptedException {
-        BooleanSupplier hasArrived =
-                () -> countDrivers(Phase.SAVED) > savedNodeCount || countDrivers(Phase.UPLOADED) > 0;
+        BooleanSupplier hasArrived = () -> streamSaved().count() > savedNodeCount
+                || streamIncluded().anyMatch(driver -> hasReached(driver, Phase.UPLOADED) && !isInRound(driver))
+                || drivers.values().stream().anyMatch(NodeDriver::exceedsPinLimit);
         context.loop.runUntil(() -> hasArrived.getAsBoolean()
                 || !isAnyPending(Phase.SAVED, driver -> driver.getLiveness().isAwaitedIfRequired()));
         return hasArrived.getAsBoolean();
     }
 
-    /** Returns why each node that has no manifest is missing. */
+    /** Returns why each node is missing that the round has not saved. */
     Map<HostId, String> explainMissingNodes() {
         Map<HostId, String> reasons = new TreeMap<>();
         drivers.forEach((hostId, driver) -> {
-            if (driver.getPhase() != Phase.SAVED) {
-                reasons.put(
-                        hostId,
-                        driver.getLiveness()
-                                .getFailure()
-                                .orElseGet(() -> driver.getLiveness().isAwaited()
-                                        ? "the node was still " + describePhase(driver)
-                                                + (context.isPastDeadline()
-                                                        ? " at the backup's deadline"
-                                                        : driver.isCatchingUp()
-                                                                ? ", after a gap in its log"
-                                                                : ", without progress")
-                                        : "the node does not answer"));
+            if (driver.getPhase() != Phase.SAVED || !isInRound(driver)) {
+                reasons.put(hostId, explainMissingNode(driver));
             }
         });
         return reasons;
@@ -250,26 +328,62 @@ final class NodeGroup {
 
     List<BackupView.NodeView> describeProgress() {
         List<BackupView.NodeView> views = new ArrayList<>();
-        drivers.forEach((hostId, driver) -> views.add(new BackupView.NodeView(
-                hostId.toString(),
-                driver.getMember().getAddress(),
-                driver.getMember().getDatacenter(),
-                driver.getMember().getRack(),
-                describePhase(driver),
-                driver.getSnapshot().map(snapshot -> snapshot.epoch().value()).orElse(null),
-                driver.getProgress().getTotalBytes(),
-                driver.getProgress().getUploadedBytes(),
-                driver.getProgress().getPendingBytes(),
-                driver.getSnapshot()
-                        .map(snapshot -> snapshot.stateBefore().getCassandraVersion())
-                        .orElse(null))));
+        drivers.forEach((hostId, driver) -> {
+            UploadProgress progress = driver.getLiveness().getProgress();
+            views.add(new BackupView.NodeView(
+                    hostId.toString(),
+                    driver.getMember().getAddress(),
+                    driver.getMember().getDatacenter(),
+                    driver.getMember().getRack(),
+                    describePhase(driver),
+                    driver.getSnapshot()
+                            .map(snapshot -> snapshot.epoch().value())
+                            .orElse(null),
+                    progress.getTotalBytes(),
+                    progress.getUploadedBytes(),
+                    progress.getPendingBytes(),
+                    driver.getSnapshot()
+                            .map(snapshot -> snapshot.stateBefore().getCassandraVersion())
+                            .orElse(null),
+                    null));
+        });
         return views;
+    }
+
+    private String explainMissingNode(NodeDriver driver) {
+        if (driver.exceedsPinLimit()) {
+            return "the node would have had to upload " + driver.getUnsavedTableCount()
+                    + " tables that have no base, as after a gap in its log";
+        }
+        return Optional.ofNullable(slowNodes.get(driver))
+                .or(driver.getLiveness()::getFailure)
+                .orElseGet(() -> {
+                    if (driver.getSnapshot().isPresent() && !isInRound(driver)) {
+                        return "the node took its snapshot after the barrier";
+                    }
+                    return driver.getLiveness().isAwaited()
+                            ? "the node was still " + describePhase(driver)
+                                    + (context.isPastDeadline() ? " at the backup's deadline" : ", without progress")
+                            : "the node does not answer";
+                });
+    }
+
+    private void awaitRoundStep(Step step, BooleanSupplier isSettled) throws InterruptedException {
+        awaitStep(step.activity, driver -> isInRound(driver) ? driver.findEndTime(step) : Optional.empty(), isSettled);
+    }
+
+    private List<Long> findRunsWithLostData() {
+        return getSnapshots().stream()
+                .map(snapshot -> snapshot.stateBefore().getDataGaps())
+                .filter(DataGapReport::getHasLostData)
+                .map(DataGapReport::getRunId)
+                .toList();
     }
 
     /** A step waits for the nodes that answer until the deadline, and in any case for its first node. */
     private boolean hasSettled(Phase phase) {
-        return drivers.values().stream().anyMatch(driver -> hasReached(driver, phase))
-                ? context.isPastDeadline() || areUploadsStalled() || !isAnyPending(phase, getOptionalNodeFilter())
+        return streamIncluded().anyMatch(driver -> hasReached(driver, phase))
+                ? context.isPastDeadline() || !isAnyPending(phase, NodeDriver::isLikelyToFinish) || areUploadsStalled()
                 : !isAnyPending(
                         phase,
                         driver -> driver.getLiveness().isAwaited()
@@ -278,46 +392,36 @@ final class NodeGroup {
 
     /** Every node's progress restarts this wait, so a slow or recovering store drops no node. */
     private boolean areUploadsStalled() {
-        return drivers.values().stream()
-                        .noneMatch(driver -> driver.getLiveness().hasRecentProgress())
-                && !isAnyPending(Phase.UPLOADING, getOptionalNodeFilter());
-    }
-
-    /** Returns whether to wait for a node although coverage may hold without it. */
-    private Predicate<NodeDriver> getOptionalNodeFilter() {
-        boolean skipsCatchingUp = skipsCatchingUpNodes();
-        return driver -> driver.isLikelyToFinish() && !(skipsCatchingUp && driver.isCatchingUp());
-    }
-
-    private boolean skipsCatchingUpNodes() {
-        return context.waits.skipsCatchingUpNodes(
-                        drivers.values().stream()
-                                .filter(NodeDriver::isCatchingUp)
-                                .count(),
-                        drivers.size())
-                && context.loop.hasElapsed(context.waits.getOptionalNodeTimeout(), Duration.ZERO);
+        return streamIncluded().noneMatch(driver -> driver.getLiveness().hasRecentProgress())
+                && !isAnyPending(Phase.UPLOADING, NodeDriver::isLikelyToFinish);
     }
 
     private boolean isAnyPending(Phase phase, Predicate<NodeDriver> isAwaited) {
         return drivers.values().stream()
-                .anyMatch(driver ->
-                        driver.getPhase() != Phase.FAILED && !hasReached(driver, phase) && isAwaited.test(driver));
+                .anyMatch(driver -> driver.getPhase() != Phase.FAILED
+                        && !hasReached(driver, phase)
+                        && !isLeftOut(driver)
+                        && isAwaited.test(driver));
     }
 
-    private long countDrivers(Phase phase) {
-        return drivers.values().stream()
-                .filter(driver -> driver.getPhase() == phase)
-                .count();
+    /** A backup saves all tables of a node or none, so that the node's previous manifest stays pinned for its files. */
+    private boolean isLeftOut(NodeDriver driver) {
+        return driver.exceedsPinLimit() || slowNodes.containsKey(driver);
     }
 
-    /** Returns the drivers whose current attempt is among {@code snapshots}. */
-    private Stream<NodeDriver> streamDrivers(List<NodeSnapshot> snapshots) {
-        Set<AttemptId> attemptIds =
-                snapshots.stream().map(NodeSnapshot::attemptId).collect(Collectors.toSet());
-        return drivers.values().stream()
-                .filter(driver -> driver.getSnapshot()
-                        .filter(snapshot -> attemptIds.contains(snapshot.attemptId()))
-                        .isPresent());
+    private boolean isInRound(NodeDriver driver) {
+        return driver.getSnapshot()
+                        .filter(snapshot -> snapshot.attemptId().equals(round.get(driver)))
+                        .isPresent()
+                && !isLeftOut(driver);
+    }
+
+    private Stream<NodeDriver> streamIncluded() {
+        return drivers.values().stream().filter(driver -> !isLeftOut(driver));
+    }
+
+    private Stream<NodeDriver> streamSaved() {
+        return streamRound().filter(driver -> driver.getPhase() == Phase.SAVED);
     }
 
     private static boolean hasReached(NodeDriver driver, Phase phase) {

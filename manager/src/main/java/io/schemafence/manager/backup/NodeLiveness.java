@@ -7,9 +7,6 @@ import java.util.Optional;
 
 /** Decides from one node's answers whether a backup still waits for it. */
 final class NodeLiveness {
-    /** Lets a node answer that has restarted since the failure detector marked it down. */
-    private static final Duration MARKED_DOWN_TIMEOUT = Duration.ofSeconds(1);
-
     private static final int REQUIRED_NODE_TIMEOUT_FACTOR = 3;
     private static final int STALL_TIMEOUT_FACTOR = 2;
     /** Under a lower rate limit, one pack can take longer than the stall timeout. */
@@ -18,6 +15,7 @@ final class NodeLiveness {
     private final EventLoop loop;
     private final Duration timeout;
     private final Duration optionalTimeout;
+    private final Duration markedDownTimeout;
     private Duration lastAnswerTime;
     private Duration lastProgressTime = Duration.ZERO;
     private UploadProgress lastProgress = UploadProgress.getDefaultInstance();
@@ -37,6 +35,7 @@ final class NodeLiveness {
         this.loop = loop;
         timeout = policy.settings().unreachableNodeTimeout();
         optionalTimeout = policy.getOptionalNodeTimeout();
+        markedDownTimeout = policy.getMarkedDownTimeout(previouslyMissing);
         this.markedDown = markedDown;
         this.previouslyMissing = previouslyMissing;
         lastAnswerTime = loop.getTime();
@@ -119,7 +118,7 @@ final class NodeLiveness {
     }
 
     private boolean isAwaitedWithin(Duration answerTimeout) {
-        return !knownDown && !loop.hasElapsed(markedDown ? MARKED_DOWN_TIMEOUT : answerTimeout, lastAnswerTime);
+        return !knownDown && !loop.hasElapsed(markedDown ? markedDownTimeout : answerTimeout, lastAnswerTime);
     }
 
     /** Returns whether to wait for the node when coverage does not hold. The failure detector alone may be wrong. */

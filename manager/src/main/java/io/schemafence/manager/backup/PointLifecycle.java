@@ -2,25 +2,20 @@ package io.schemafence.manager.backup;
 
 import com.google.common.collect.Comparators;
 import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
-import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.PointSeries;
-import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.SeriesUsage;
-import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.time.Clock;
@@ -28,11 +23,10 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Steps 1 and 7 of a recovery point, which needs no catalog record: its series has pinned what it may reference. */
+/** The first and last step of a recovery point, which needs no catalog record: its series has pinned what it may reference. */
 public final class PointLifecycle {
     private static final Logger LOGGER = LoggerFactory.getLogger(PointLifecycle.class);
 
@@ -66,17 +60,17 @@ public final class PointLifecycle {
                 dependencies,
                 id,
                 state.previewPoint(id, parameters, start),
+                Duration.between(start.time(), clock.instant()).abs(),
                 deadline,
                 previousPoint.filter(point -> point.id().isPointOf(series.id())));
         NodeGroup nodes = new NodeGroup(context);
         BackupProgress progress = new BackupProgress();
-        progress.trackNodes(context.loop, nodes);
         try {
-            BackupOutcome outcome = new BackupProcedure(context, nodes, progress).runBackup(contact.getMembersList());
+            AuditedBackup backup = new BackupProcedure(context, nodes, progress).runBackup(contact.getMembersList());
             progress.beginStep("commit");
-            previousPoint = Optional.of(publishPoint(context, series, start, outcome));
+            previousPoint = Optional.of(publishPoint(context, series, start, backup));
             progress.beginStep("done");
-            LOGGER.debug("Recovery point {} is {} ({})", id, outcome.status(), progress.formatStepDurations());
+            LOGGER.debug("Recovery point {} is {} ({})", id, backup.outcome().status(), progress.formatStepDurations());
         } finally {
             List<ClusterMember> members = nodes.getMembers();
             dependencies.storeExecutor().execute(() -> BackupLifecycle.releaseNodes(dependencies, id, members));
@@ -84,21 +78,12 @@ public final class PointLifecycle {
     }
 
     private BackupEntry publishPoint(
-            BackupContext context, PointSeries series, RecordHeader start, BackupOutcome outcome) {
-        Reason reason = outcome.reason();
-        TableSelection selection = new TableSelection(
-                outcome.manifest().getIncludesList(), outcome.manifest().getExcludesList());
-        if (reason != null
-                && (outcome.lacksCoverage(context.parameters.requireAllReplicas())
-                        || omitsAllTables(outcome.manifest(), selection))) {
-            throw new BackupFailedException(reason.code(), reason.message());
-        }
+            BackupContext context, PointSeries series, RecordHeader start, AuditedBackup backup) {
+        BackupOutcome outcome = backup.outcome();
+        BlobReference root = backup.rootManifest();
+        CatalogState state = backup.catalogState();
         Catalog catalog = dependencies.catalog();
-        new DamageRecorder(dependencies.store(), catalog).recordDamage(managerId, context.getSuspectObjects());
-        BlobReference root = dependencies.rootManifests().writeManifest(series.id(), outcome.manifest());
-        outcome.checkMetadataStored(dependencies.store());
         boolean isSeriesUsable = SeriesUsage.USED.claimSeries(dependencies.store(), series.id());
-        CatalogState state = catalog.read();
         catalog.checkNoFault();
         catalog.checkOwner(state);
         if (!isSeriesUsable || !state.getSeriesOfPoint(context.id).open()) {
@@ -107,28 +92,18 @@ public final class PointLifecycle {
         }
         BackupEntry point = new BackupEntry(
                 context.id,
-                context.parameters.withSelection(selection),
+                context.parameters.withSelection(outcome.getSelection()),
                 start,
                 createHeader(state),
                 outcome.createCommit(dependencies.createLossCheck(state), managerId, root, List.of())
                         .result(),
-                reason,
+                outcome.reason(),
                 null);
         new RecoveryPoints(dependencies.store()).writePoint(series.id(), point);
         // A rollback since the last check takes the root manifest. For backups, RepositoryMonitor notices that.
         new DamageRecorder(dependencies.store(), catalog)
                 .recordLostObjects(managerId, ReferencedObjects.ofKeys(List.of(root.getKey())));
         return point;
-    }
-
-    private boolean omitsAllTables(RootManifest root, TableSelection selection) {
-        Set<TableId> omittedIds = TableProblems.findUncoveredTableIds(root);
-        return dependencies
-                .schemas()
-                .readIndexed(root.getSchema())
-                .streamTables()
-                .filter(table -> !SystemKeyspaces.contains(table.getKeyspace()) && selection.matchesDefinition(table))
-                .allMatch(table -> omittedIds.contains(TableId.fromBytes(table.getId())));
     }
 
     private RecordHeader createHeader(CatalogState state) {

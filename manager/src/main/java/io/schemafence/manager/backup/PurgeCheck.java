@@ -1,51 +1,50 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.protocol.plugin.NodeStateRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the tables in which a tombstone that one node has purged, and that its base still has, could hide a write which only
  * other nodes have received. See journal/purged-tombstone-hides-write.md.
  */
 final class PurgeCheck {
-    private PurgeCheck() {}
+    private final Stopwatch age = Stopwatch.createStarted();
+    private final Map<TableId, TablePurge> purgesByTable;
 
-    /** A node that does not answer may have any write. */
-    static Set<TableId> findAffectedTables(BackupContext context, List<TablePurge> purges, List<String> endpoints)
-            throws InterruptedException {
-        if (purges.isEmpty() || endpoints.size() < 2) {
-            return Set.of();
-        }
-        Duration timeout = context.dependencies.settings().unreachableNodeTimeout();
-        Map<TableId, TablePurge> purgesByTable = purges.stream()
+    /** Collects the purges of the current snapshots of {@code nodes}. */
+    PurgeCheck(Stream<NodeDriver> nodes, BackupSettings settings) {
+        // A node reads its history at most this long after it is called.
+        Duration callTimeout = settings.unreachableNodeTimeout();
+        purgesByTable = nodes.flatMap(node -> node.listPurges().stream())
                 .collect(Collectors.toMap(
                         purge -> TableId.fromBytes(purge.getTableId()),
-                        purge -> addAge(purge, timeout),
+                        purge -> addAge(purge, callTimeout),
                         PurgeCheck::mergePurges));
-        NodeStateRequest request = NodeStateRequest.newBuilder()
-                .addAllPurges(purgesByTable.values())
-                .build();
-        List<NodeState> states = new ArrayList<>();
-        for (String endpoint : endpoints) {
-            context.loop.onCompletion(
-                    context.dependencies.agents().getNodeState(endpoint, request, timeout),
-                    states::add,
-                    failure -> states.add(NodeState.getDefaultInstance()));
-        }
-        context.loop.runUntil(() -> states.size() == endpoints.size());
+    }
+
+    /** Returns the purges to ask a node about now. */
+    List<TablePurge> listPurges() {
+        Duration elapsed = age.elapsed();
+        return purgesByTable.values().stream()
+                .map(purge -> addAge(purge, elapsed))
+                .toList();
+    }
+
+    /** {@code states} must have the answer of every node that is saved. The writes of the others are not in the backup. */
+    Set<TableId> findAffectedTables(List<NodeState> states) {
         Set<TableId> affectedIds = new HashSet<>();
-        for (NodeState state : states) {
+        for (NodeState state : states.size() < 2 ? List.<NodeState>of() : states) {
             affectedIds.addAll(Sets.difference(
                     purgesByTable.keySet(),
                     Set.copyOf(Lists.transform(state.getUnaffectedTableIdsList(), TableId::fromBytes))));

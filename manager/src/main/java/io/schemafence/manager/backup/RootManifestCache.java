@@ -11,7 +11,7 @@ import io.schemafence.store.ObjectStore;
 /** Keeps the newest root manifests, which are immutable, so that a backup starts and is shown without reading one. */
 public final class RootManifestCache {
     private final Cache<BlobReference, RootManifest> manifests =
-            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
+            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(12).build();
     private final ObjectStore store;
 
     RootManifestCache(ObjectStore store) {

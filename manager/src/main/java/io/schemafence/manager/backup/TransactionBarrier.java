@@ -2,7 +2,7 @@ package io.schemafence.manager.backup;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.schemafence.manager.cluster.ClusterView;
+import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
@@ -10,14 +10,17 @@ import io.schemafence.protocol.plugin.FinishTransactionsResponse;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.TransactionUse;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +41,12 @@ final class TransactionBarrier {
     private static final Duration MAX_INITIAL_WAIT = Duration.ofSeconds(1);
 
     private static final int MAX_CALL_COUNT = 3;
+    private static final String ACTIVITY = "finishing its transactions";
 
     private static final class NodeCall {
         int callCount;
         boolean pending;
+        Optional<Duration> answerTime = Optional.empty();
         Optional<FinishTransactionsResponse> answer = Optional.empty();
 
         /** A restarted node applies its Accord journal again, so the earlier process's answer is void. */
@@ -51,52 +56,57 @@ final class TransactionBarrier {
     }
 
     private final BackupContext context;
+    private final NodeGroup nodes;
     private final Map<HostId, NodeCall> calls = new TreeMap<>();
     private final Set<NodeCall> lateCalls = new HashSet<>();
 
-    TransactionBarrier(BackupContext context) {
+    TransactionBarrier(BackupContext context, NodeGroup nodes) {
         this.context = context;
+        this.nodes = nodes;
     }
 
-    /** Tries to pass the barrier before the first snapshots, if the node that listed {@code members} uses transactions. */
-    void startBarrier(List<ClusterMember> members) throws InterruptedException {
-        Optional<TransactionUse> use = members.stream()
+    /** Tries to pass the barrier before the first snapshots, if the node that listed the members uses transactions. */
+    void startBarrier(List<NodeDriver> drivers) throws InterruptedException {
+        Optional<TransactionUse> use = drivers.stream()
+                .map(NodeDriver::getMember)
                 .filter(ClusterMember::hasTransactionUse)
                 .map(ClusterMember::getTransactionUse)
                 .findAny();
         if (use.isEmpty()) {
             return;
         }
-        members.stream()
-                .filter(member -> member.getAlive() && ClusterView.mayHoldData(member))
-                .forEach(member -> callNode(
-                        getCall(member.getHostId()),
-                        context.dependencies.cluster().getEndpoint(member),
-                        use.get()));
-        Duration startTime = context.loop.getTime();
-        context.loop.runUntil(() -> calls.values().stream().noneMatch(call -> call.pending)
-                || context.loop.hasElapsed(MAX_INITIAL_WAIT, startTime));
+        drivers.stream()
+                .filter(driver -> driver.getMember().getAlive())
+                .forEach(driver -> callNode(getCall(driver.getMember().getHostId()), driver.getEndpoint(), use.get()));
+        CompletableFuture<Duration> timer = LoopFutures.createTimer(context.loop, MAX_INITIAL_WAIT);
+        nodes.awaitStep(
+                ACTIVITY,
+                driver -> getCall(driver.getMember().getHostId()).answerTime,
+                () -> timer.isDone() || calls.values().stream().noneMatch(call -> call.pending));
         lateCalls.clear();
     }
 
-    /**
-     * Waits for the nodes of {@code snapshots}, and returns the snapshots of those whose calls have ended. Once there is one,
-     * it does not wait for those that {@code isSkipped} accepts.
-     */
-    List<NodeSnapshot> awaitNodes(List<NodeSnapshot> snapshots, Predicate<NodeSnapshot> isSkipped)
-            throws InterruptedException {
-        List<NodeSnapshot> pending = new ArrayList<>(snapshots);
-        context.loop.runUntil(() -> {
-            pending.removeIf(snapshot -> !snapshot.stateBefore().hasTransactionUse() || pollNode(snapshot));
-            return pending.size() < snapshots.size() && pending.stream().allMatch(isSkipped);
-        });
-        return snapshots.stream()
-                .filter(snapshot -> !pending.contains(snapshot))
-                .toList();
+    /** Waits until the call of each node of the round has ended, or the node has left the round. */
+    void awaitNodes() throws InterruptedException {
+        Map<NodeDriver, Duration> endTimes = new HashMap<>();
+        Map<NodeDriver, NodeSnapshot> pending = new LinkedHashMap<>();
+        nodes.streamRound()
+                .forEach(driver -> pending.put(driver, driver.getSnapshot().orElseThrow()));
+        BooleanSupplier isSettled = () -> {
+            for (NodeDriver driver : List.copyOf(pending.keySet())) {
+                NodeSnapshot snapshot = Objects.requireNonNull(pending.get(driver));
+                if (!snapshot.stateBefore().hasTransactionUse() || pollNode(snapshot)) {
+                    pending.remove(driver);
+                    endTimes.put(driver, context.loop.getTime());
+                }
+            }
+            return pending.isEmpty();
+        };
+        nodes.awaitStep(ACTIVITY, driver -> Optional.ofNullable(endTimes.get(driver)), isSettled);
     }
 
     /**
-     * Returns whether the result of {@link #awaitNodes} started after its nodes' answers. If not, the caller must repeat all
+     * Returns whether {@code snapshots}, the round after {@link #awaitNodes}, started after its nodes' answers. If not, the caller must repeat all
      * snapshots at once.
      */
     boolean precedesSnapshots(List<NodeSnapshot> snapshots) {
@@ -148,6 +158,7 @@ final class TransactionBarrier {
                 answer -> {
                     call.pending = false;
                     call.answer = Optional.of(answer);
+                    call.answerTime = Optional.of(context.loop.getTime());
                     lateCalls.add(call);
                 },
                 failure -> {

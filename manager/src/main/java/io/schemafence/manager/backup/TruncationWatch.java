@@ -28,25 +28,25 @@ final class TruncationWatch {
 
     private final BackupContext context;
     private final NodeGroup nodes;
-    private final List<NodeSnapshot> snapshots;
+    private final PurgeCheck purges;
 
-    private TruncationWatch(BackupContext context, NodeGroup nodes, List<NodeSnapshot> snapshots) {
+    private TruncationWatch(BackupContext context, NodeGroup nodes, PurgeCheck purges) {
         this.context = context;
         this.nodes = nodes;
-        this.snapshots = snapshots;
+        this.purges = purges;
     }
 
-    /** Sends the first reads, which overlap with the barrier. */
-    static TruncationWatch start(BackupContext context, NodeGroup nodes, List<NodeSnapshot> snapshots) {
-        nodes.requestTruncations(snapshots);
-        return new TruncationWatch(context, nodes, snapshots);
+    /** Sends the first reads, which overlap with the barrier. Each read also asks about {@code purges}. */
+    static TruncationWatch start(BackupContext context, NodeGroup nodes, PurgeCheck purges) {
+        nodes.requestStates(purges);
+        return new TruncationWatch(context, nodes, purges);
     }
 
     /** Waits for any {@code TRUNCATE} of a selected table that only some nodes have applied, or a node only in part. */
     Result awaitResult(CapturedMetadata metadata) throws InterruptedException {
         EventLoop loop = context.loop;
         Duration startTime = loop.getTime();
-        List<TruncationCheck.NodeStates> states = nodes.awaitTruncations(snapshots);
+        List<TruncationCheck.NodeStates> states = nodes.awaitStates();
         RunningTruncations statements = RunningTruncations.findStatements(states);
         for (Duration delay = Duration.ZERO; ; delay = POLL_INTERVAL) {
             Set<TableId> pendingTables = retainSelectedTables(statements.findPendingTables(states), metadata);
@@ -63,8 +63,8 @@ final class TruncationWatch {
             Duration pollTime = loop.getTime().plus(delay);
             loop.runUntil(() -> loop.hasElapsed(Duration.ZERO, pollTime));
             statements = statements.removeAnswered(states);
-            nodes.requestTruncations(snapshots);
-            states = nodes.awaitTruncations(snapshots);
+            nodes.requestStates(purges);
+            states = nodes.awaitStates();
         }
     }
 

@@ -1,6 +1,11 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.Comparators;
+import io.schemafence.manager.continuous.LogPolicies;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.BackupEntry;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.catalog.Pins;
 import java.time.Duration;
 
 /**
@@ -9,9 +14,40 @@ import java.time.Duration;
  * @param shortWaits true for a continuous backup, unless it requires all replicas or is a safety backup
  */
 record WaitPolicy(BackupSettings settings, boolean shortWaits) {
-    private static final int SHORT_TIMEOUT_DIVISOR = 5;
+    /** About what a node uploads within {@link #getSlowNodeTimeout}. */
+    static final long MAX_PIN_BYTES = 64 << 20;
 
-    /** Returns how long to wait for a node that does not answer, or that {@link #skipsCatchingUpNodes} applies to. */
+    private static final int SHORT_TIMEOUT_DIVISOR = 5;
+    private static final int SLOW_NODE_TIMEOUT_DIVISOR = 20;
+
+    /** Returns {@code shortWaits} for the running backup {@code id}. */
+    static boolean hasShortWaits(CatalogState state, BackupId id) {
+        BackupEntry backup = state.getBackup(id);
+        return !state.reuse().pins().getOrDefault(id, Pins.NONE).sessions().isEmpty()
+                && !backup.parameters().requireAllReplicas()
+                && !backup.isSafetyBackup();
+    }
+
+    /** Returns whether the snapshots of backup {@code id} may omit large tables, and precede its start record. */
+    static boolean hasOptionalCuts(CatalogState state, BackupId id) {
+        return !id.isPoint()
+                && hasShortWaits(state, id)
+                && LogPolicies.combinePolicies(state.managerPolicies()).isPresent()
+                // While renewals are paused, only a backup stores a table that has no base.
+                && !state.schedulePaused();
+    }
+
+    /** Returns how long the {@link SlowNodeRule} waits once the other nodes give coverage. */
+    Duration getSlowNodeTimeout() {
+        return settings.unreachableNodeTimeout().dividedBy(SLOW_NODE_TIMEOUT_DIVISOR);
+    }
+
+    /** Returns how long to wait for a node that Cassandra has marked down. It may have restarted since. */
+    Duration getMarkedDownTimeout(boolean previouslyMissing) {
+        return Duration.ofMillis(shortWaits && previouslyMissing ? 50 : 1000);
+    }
+
+    /** Returns how long to wait for a node that does not answer, where the {@link SlowNodeRule} does not apply. */
     Duration getOptionalNodeTimeout() {
         return settings.unreachableNodeTimeout().dividedBy(shortWaits ? SHORT_TIMEOUT_DIVISOR : 1);
     }
@@ -21,9 +57,9 @@ record WaitPolicy(BackupSettings settings, boolean shortWaits) {
         return Duration.ofMillis(shortWaits ? 250 : 1000);
     }
 
-    /** Returns whether to go on without the nodes that are catching up. If half of them are, coverage needs them. */
-    boolean skipsCatchingUpNodes(long catchingUpCount, int nodeCount) {
-        return shortWaits && 2 * catchingUpCount < nodeCount;
+    /** Returns the delay from a snapshot to the first call for its progress. A cut usually has its manifest by then. */
+    Duration getFirstProgressDelay() {
+        return shortWaits ? getProbeInterval() : Duration.ZERO;
     }
 
     /**

@@ -2,6 +2,8 @@ package io.schemafence.manager.backup;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.AgentClient;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -78,7 +80,10 @@ final class WarmUpAgentClient implements AgentClient {
     @Override
     public CompletableFuture<StartAttemptResponse> startAttempt(String endpoint, StartAttemptRequest request) {
         hostIdsByAttemptId.put(request.getAttemptId(), request.getHostId());
-        return CompletableFuture.completedFuture(StartAttemptResponse.getDefaultInstance());
+        return getNodeState(
+                        endpoint, NodeStateRequest.getDefaultInstance(), Duration.ofMillis(request.getTimeoutMillis()))
+                .thenApply(state ->
+                        StartAttemptResponse.newBuilder().setStateBefore(state).build());
     }
 
     @Override
@@ -100,7 +105,13 @@ final class WarmUpAgentClient implements AgentClient {
                 .build();
         return CompletableFuture.completedFuture(FinishAttemptResponse.newBuilder()
                 .setManifest(NodeManifests.write(store, manifest))
+                .setManifestContent(ByteString.copyFrom(NodeManifests.encodeManifest(manifest)))
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<AuditResponse> audit(String endpoint, AuditRequest request) {
+        return CompletableFuture.completedFuture(AuditResponse.getDefaultInstance());
     }
 
     @Override

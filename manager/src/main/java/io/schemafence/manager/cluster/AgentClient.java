@@ -1,5 +1,7 @@
 package io.schemafence.manager.cluster;
 
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -46,6 +48,8 @@ public interface AgentClient {
     CompletableFuture<UploadProgress> awaitProgress(String endpoint, AwaitProgressRequest request);
 
     CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request);
+
+    CompletableFuture<AuditResponse> audit(String endpoint, AuditRequest request);
 
     CompletableFuture<ConfigureLogResponse> configureLog(String endpoint, ConfigureLogRequest request);
 

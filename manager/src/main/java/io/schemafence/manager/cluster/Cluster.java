@@ -5,6 +5,7 @@ import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
@@ -29,6 +30,8 @@ public final class Cluster {
     private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
     private static final NodeStateRequest MEMBERS_REQUEST =
             NodeStateRequest.newBuilder().setIncludeMembers(true).build();
+    private static final NodeStateRequest PROBE_REQUEST =
+            NodeStateRequest.newBuilder().setProbe(true).build();
 
     private final Map<HostId, NodeState> lastStates = new ConcurrentHashMap<>();
     private final List<String> seeds;
@@ -140,29 +143,53 @@ public final class Cluster {
 
     /** Reads a member's state. Its truncation records cross the network only when they have changed. */
     public CompletableFuture<NodeState> readNodeState(ClusterMember member, Duration timeout) {
-        HostId hostId = HostId.fromBytes(member.getHostId());
-        String endpoint = getEndpoint(member);
-        NodeState known = lastStates.getOrDefault(hostId, NodeState.getDefaultInstance());
+        return readNodeState(member, List.of(), timeout);
+    }
+
+    /** Like {@link #readNodeState(ClusterMember, Duration)}, with the node's verdict on {@code purges}. */
+    public CompletableFuture<NodeState> readNodeState(ClusterMember member, List<TablePurge> purges, Duration timeout) {
+        NodeState known = lastStates.getOrDefault(HostId.fromBytes(member.getHostId()), NodeState.getDefaultInstance());
         NodeStateRequest request = NodeStateRequest.newBuilder()
                 .setKnownTruncationDigest(known.getTruncationDigest())
+                .addAllPurges(purges)
                 .build();
-        return agents.getNodeState(endpoint, request, timeout).thenApply(answer -> {
-            if (!answer.getHostId().equals(member.getHostId())) {
-                endpoints.removeEndpoint(hostId);
-                throw new AgentException(
-                        AgentException.Kind.NODE_UNAVAILABLE,
-                        "agent " + endpoint + " serves node " + HostId.fromBytes(answer.getHostId()) + ", not "
-                                + hostId);
-            }
-            NodeState state = answer.getTruncationDigest().equals(known.getTruncationDigest())
-                            && answer.getTruncationsCount() == 0
-                    ? answer.toBuilder()
-                            .addAllTruncations(known.getTruncationsList())
-                            .build()
-                    : answer;
-            lastStates.put(hostId, state);
-            return state;
-        });
+        return agents.getNodeState(getEndpoint(member), request, timeout)
+                .thenApply(answer -> recordState(member, known, answer));
+    }
+
+    /** Completes once the member's Cassandra process has answered. The result says nothing else. */
+    public CompletableFuture<NodeState> probeNode(ClusterMember member, Duration timeout) {
+        return agents.getNodeState(getEndpoint(member), PROBE_REQUEST, timeout);
+    }
+
+    /** Returns, without a call, the last state of {@code member} if it has answered at its current address. */
+    public Optional<NodeState> findLastState(ClusterMember member) {
+        return Optional.ofNullable(lastStates.get(HostId.fromBytes(member.getHostId())))
+                .filter(state -> state.getAddress().equals(member.getAddress()));
+    }
+
+    /**
+     * Keeps and returns the whole state of {@code answer}, whose request had the truncation digest of {@code known}.
+     *
+     * @throws AgentException if another node than {@code member} has answered
+     */
+    public NodeState recordState(ClusterMember member, NodeState known, NodeState answer) {
+        HostId hostId = HostId.fromBytes(member.getHostId());
+        if (!answer.getHostId().equals(member.getHostId())) {
+            String endpoint = getEndpoint(member);
+            endpoints.removeEndpoint(hostId);
+            throw new AgentException(
+                    AgentException.Kind.NODE_UNAVAILABLE,
+                    "agent " + endpoint + " serves node " + HostId.fromBytes(answer.getHostId()) + ", not " + hostId);
+        }
+        NodeState state =
+                answer.getTruncationDigest().equals(known.getTruncationDigest()) && answer.getTruncationsCount() == 0
+                        ? answer.toBuilder()
+                                .addAllTruncations(known.getTruncationsList())
+                                .build()
+                        : answer;
+        lastStates.put(hostId, state);
+        return state;
     }
 
     /** Returns the state of the node that last listed the members. */
@@ -173,8 +200,7 @@ public final class Cluster {
     /** Returns, without a call, the last state of each member of {@code contact} that has answered at its current address. */
     List<NodeState> getLastStates(NodeState contact) {
         return contact.getMembersList().stream()
-                .flatMap(member -> Stream.ofNullable(lastStates.get(HostId.fromBytes(member.getHostId())))
-                        .filter(state -> state.getAddress().equals(member.getAddress())))
+                .flatMap(member -> findLastState(member).stream())
                 .toList();
     }
 

@@ -8,6 +8,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -120,6 +122,11 @@ public final class GrpcAgentClient implements AgentClient {
     @Override
     public CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request) {
         return callAgent(endpoint, NodeBackupGrpc.getFinishAttemptMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<AuditResponse> audit(String endpoint, AuditRequest request) {
+        return callAgent(endpoint, NodeBackupGrpc.getAuditMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

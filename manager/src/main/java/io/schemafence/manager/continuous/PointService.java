@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 /** Takes and expires recovery points. Every manager of the owner runs one, and stands by while another's points appear. Two that take points at once only duplicate work. For one thread only. */
 public final class PointService {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final int STANDBY_POLLS_PER_INTERVAL = 6;
+    private static final int STANDBY_POLLS_PER_INTERVAL = 10;
 
     /** Takes and publishes one point, or throws. */
     @FunctionalInterface

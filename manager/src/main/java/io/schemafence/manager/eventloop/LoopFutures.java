@@ -24,13 +24,24 @@ public final class LoopFutures {
     /** Runs {@code loop} until {@code future} is complete, and returns its result or throws its exception. */
     @CanIgnoreReturnValue
     public static <T> T awaitResult(EventLoop loop, CompletableFuture<T> future) throws InterruptedException {
-        loop.runUntil(future::isDone);
+        if (!future.isDone()) {
+            // This wakes the loop if another thread completes the future.
+            loop.onCompletion(future, result -> {}, failure -> {});
+            loop.runUntil(future::isDone);
+        }
         try {
             return future.get();
         } catch (ExecutionException e) {
             Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Returns the results of {@code futures} in order, once all are complete. */
+    public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 
     /** Runs {@code loop} for {@code delay}. */

@@ -31,6 +31,9 @@ public final class OperationRunner implements AutoCloseable {
     /** A lease is taken over after this many polls without a heartbeat from its holder. */
     static final int LEASE_POLL_COUNT = 5;
 
+    /** Replaces that for the first holder of a continuous backup, which costs about a second to repeat. */
+    private static final int CONTINUOUS_LEASE_POLL_COUNT = 3;
+
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
     private static final Logger LOGGER = LoggerFactory.getLogger(OperationRunner.class);
     private static final Duration REMOTE_END_POLL_INTERVAL = Duration.ofMillis(250);
@@ -83,6 +86,12 @@ public final class OperationRunner implements AutoCloseable {
     /** Starts an operation that the catalog does not know, unless it already runs. No manager resumes it. */
     public void startWithoutLease(OperationId id, Task task) {
         startThread(id, null, task);
+    }
+
+    /** Gives an operation of {@link #startWithoutLease} the lease of its start record, so that it ends with that lease. */
+    public void assignLease(OperationId id, Lease lease) {
+        localRuns.computeIfPresent(
+                id, (key, run) -> run.lease() == null ? new LocalRun(lease, run.thread(), run.interrupted()) : run);
     }
 
     private void startThread(OperationId id, @Nullable Lease lease, Task task) {
@@ -153,7 +162,7 @@ public final class OperationRunner implements AutoCloseable {
         pollCountsByLease.keySet().retainAll(otherLeases.values());
         otherLeases.forEach((id, lease) -> {
             int pollCount = pollCountsByLease.merge(lease, 1, Integer::sum);
-            int timeoutPollCount = computeTimeoutPollCount(id);
+            int timeoutPollCount = computeTimeoutPollCount(id, state);
             if (liveness.isPredecessor(lease.managerId())
                     || (pollCount > timeoutPollCount
                             && !liveness.isOtherManagerActive(lease.managerId(), timeoutPollCount))) {
@@ -172,8 +181,13 @@ public final class OperationRunner implements AutoCloseable {
      * Doubles from the third takeover on. If the store delays every heartbeat, managers would otherwise take an operation
      * from each other without end.
      */
-    private int computeTimeoutPollCount(OperationId id) {
+    private int computeTimeoutPollCount(OperationId id, CatalogState state) {
         int leaseCount = observedLeases.getOrDefault(id, Set.of()).size();
+        if (leaseCount == 1
+                && id instanceof BackupId backupId
+                && !state.getPinnedSessions(backupId).isEmpty()) {
+            return CONTINUOUS_LEASE_POLL_COUNT;
+        }
         return LEASE_POLL_COUNT << Math.min(Math.max(0, leaseCount - 2), MAX_TIMEOUT_DOUBLING_COUNT);
     }
 

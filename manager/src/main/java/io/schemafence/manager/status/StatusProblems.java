@@ -12,6 +12,7 @@ import io.schemafence.manager.status.SystemStatus.NodeStatus;
 import io.schemafence.manager.status.SystemStatus.Problem;
 import io.schemafence.protocol.fill.RestoreProtocol;
 import io.schemafence.protocol.id.OperationId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
@@ -158,14 +159,15 @@ final class StatusProblems {
 
     void checkProtocolVersions(List<NodeState> states) {
         List<String> addresses = states.stream()
-                .filter(state -> !RestoreProtocol.isSupportedBy(state))
+                .filter(state -> !RestoreProtocol.isSupportedBy(state)
+                        || BackupProtocol.findMismatch(state).isPresent())
                 .map(NodeState::getAddress)
                 .sorted()
                 .toList();
         if (!addresses.isEmpty()) {
             addProblem(
                     "version_mismatch",
-                    "Restores are refused, because the agents or plugins of these nodes do not have this manager's restore protocol version: "
+                    "Backups leave out these nodes or restores are refused, because their agents or plugins do not have this manager's protocol versions: "
                             + String.join(", ", addresses),
                     "Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent");
         }

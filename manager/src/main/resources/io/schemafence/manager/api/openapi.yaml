@@ -424,6 +424,7 @@ components:
         schedule: {type: [string, "null"]}
         held: {type: boolean}
         step: {type: string}
+        step_millis: {type: object, additionalProperties: {type: integer, format: int64}}
         nodes: {type: array, items: {$ref: "#/components/schemas/BackupNode"}}
         keyspace_coverage: {type: array, items: {$ref: "#/components/schemas/KeyspaceCoverage"}}
         table_problems: {type: array, items: {$ref: "#/components/schemas/TableProblem"}}
@@ -445,6 +446,14 @@ components:
         uploaded_bytes: {type: integer, format: int64}
         pending_bytes: {type: integer, format: int64}
         cassandra_version: {type: [string, "null"]}
+        step_millis: {$ref: "#/components/schemas/StepMillis"}
+    StepMillis:
+      type: object
+      properties:
+        snapshot: {type: integer, format: int64}
+        upload: {type: integer, format: int64}
+        manifest: {type: integer, format: int64}
+        audit: {type: integer, format: int64}
     MissingNode:
       type: object
       properties:

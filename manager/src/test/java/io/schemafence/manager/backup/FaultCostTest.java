@@ -229,73 +229,12 @@ class FaultCostTest {
     }
 
     @Test
-    void continuousBackupWaitsForASlowNodeUnlessItIsCatchingUp() throws InterruptedException {
-        manager.startLogs();
-        nodes.get(1).snapshotMillis = 60_000;
-        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
-
-        long startMillis = getElapsedMillis();
-        nodes.get(1).catchingUp = true;
-
-        assertRestorableWithout(runBackup(), nodes.get(1));
-        assertThat(getElapsedMillis() - startMillis).isBetween(2_000L, 4_000L);
-    }
-
-    @Test
-    void continuousBackupWaitsForACatchingUpNodeThatCoverageNeeds() throws InterruptedException {
-        manager.startLogs();
-        nodes.get(0).running = false;
-        nodes.get(1).catchingUp = true;
-        nodes.get(1).snapshotMillis = 60_000;
-
-        assertRestorableWithout(runBackup(), nodes.get(0));
-    }
-
-    @Test
-    void continuousBackupWaitsForTheTransactionsOfACatchingUpNodeOnlyIfCoverageNeedsIt() throws InterruptedException {
-        manager.startLogs();
-        nodes.get(1).transactionMillis = 14_000;
-        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
-
-        long startMillis = getElapsedMillis();
-        nodes.get(1).catchingUp = true;
-        assertRestorableWithout(runBackup(), nodes.get(1));
-        assertThat(getElapsedMillis() - startMillis).isLessThan(4_000);
-
-        nodes.get(0).running = false;
-        assertRestorableWithout(runBackup(), nodes.get(0));
-    }
-
-    @Test
-    void lateSnapshotOfACatchingUpNodeStartsNoSecondBarrier() throws InterruptedException {
-        manager.startLogs();
-        long startMillis = getElapsedMillis();
-        nodes.get(1).catchingUp = true;
-        nodes.get(1).snapshotMillis = 3_000;
-        nodes.get(2).packUploadMillis = 4_000;
-        writeRows();
-        environment.scheduler.schedule(2_900, () -> environment.cluster.setCmsAvailable(false));
-
-        assertRestorableWithout(runBackup(), nodes.get(1));
-        assertThat(getElapsedMillis() - startMillis).isBetween(4_000L, FAULT_BUDGET_MILLIS);
-    }
-
-    @Test
     void continuousBackupWaitsForTheSlowAnswersOfANodeThatCoverageNeeds() throws InterruptedException {
         manager.startLogs();
         nodes.get(0).running = false;
         nodes.get(1).stateMillis = 5_000;
 
         assertRestorableWithout(runBackup(), nodes.get(0));
-    }
-
-    @Test
-    void continuousBackupWaitsForAllNodesIfAllAreCatchingUp() throws InterruptedException {
-        manager.startLogs();
-        nodes.forEach(node -> node.catchingUp = true);
-        nodes.get(1).snapshotMillis = 60_000;
-
-        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
     }
 
     @Test

@@ -30,13 +30,20 @@ public final class Environment implements AutoCloseable {
     /** What managers publish to turn continuous backup on. */
     LogPolicy logPolicy = new LogPolicy(Duration.ofSeconds(2), List.of());
 
+    /** If positive, each of a manager's store requests takes this long, and each message to or from an agent 1 ms. */
+    long fixedStoreMillis;
+
     private final Map<String, Long> counts = new TreeMap<>();
     private double faultRate;
 
     public Environment(long seed, PlantedBug bug) {
+        this(seed, bug, SimulatedCluster.NODE_COUNT);
+    }
+
+    Environment(long seed, PlantedBug bug, int nodeCount) {
         this.random = new SplittableRandom(seed);
         this.bug = bug;
-        cluster = new SimulatedCluster(this);
+        cluster = new SimulatedCluster(this, nodeCount);
         checker = new PromiseChecker(this);
         store = checker;
     }
@@ -55,6 +62,9 @@ public final class Environment implements AutoCloseable {
     }
 
     long drawLatencyMillis() {
+        if (fixedStoreMillis > 0) {
+            return 1;
+        }
         return drawFault("slow request") ? random.nextInt(5_000) : 1 + random.nextInt(20);
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,10 +29,24 @@ import java.util.stream.Stream;
  */
 final class FaultyStore extends ForwardingObjectStore {
     static final int MAX_DELAY_MILLIS = 15_000;
+    /** As in {@code StoreTasks}. */
+    private static final int MAX_BATCH_SIZE = 16;
 
     private final Environment environment;
     private final SimulatedProcess process;
     private final Map<String, byte[]> cachedRecords = new HashMap<>();
+
+    @SuppressWarnings("ThreadLocalUsage") // Each simulated process has its own.
+    private final ThreadLocal<Batch> batches = ThreadLocal.withInitial(Batch::new);
+
+    /** The requests that one thread would have sent concurrently: tasks of the request executor, or an object and its copy. */
+    private static final class Batch {
+        boolean inTask;
+        boolean writingCopy;
+        boolean hasOnlyCopy;
+        int size;
+        long endMillis = -1;
+    }
 
     FaultyStore(Environment environment, SimulatedProcess process) {
         super(environment.store);
@@ -41,6 +56,7 @@ final class FaultyStore extends ForwardingObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
+        batches.get().writingCopy = key.endsWith(".copy");
         if (environment.bug == PlantedBug.MANIFEST_STORED_ONCE && key.endsWith(".copy")) {
             return;
         }
@@ -183,10 +199,39 @@ final class FaultyStore extends ForwardingObjectStore {
     private void beginRequest() {
         process.checkAlive();
         injectProcessFault();
-        process.sleep(environment.drawLatencyMillis());
+        process.sleep(environment.fixedStoreMillis > 0 ? computeFixedLatency() : environment.drawLatencyMillis());
         if (environment.drawFault("store error")) {
             throw new StoreException(StoreErrorKind.TRANSIENT, "Simulated store error");
         }
+    }
+
+    /** The tasks of the request executor run one after another here, so the first of each batch takes the time of all. */
+    private long computeFixedLatency() {
+        Batch batch = batches.get();
+        long nowMillis = environment.scheduler.getTimeMillis();
+        boolean joinsBatch =
+                (batch.inTask || batch.hasOnlyCopy) && batch.endMillis == nowMillis && batch.size < MAX_BATCH_SIZE;
+        batch.hasOnlyCopy = batch.writingCopy;
+        batch.writingCopy = false;
+        if (joinsBatch) {
+            batch.size++;
+            return 0;
+        }
+        batch.size = 1;
+        batch.endMillis = batch.inTask ? nowMillis + environment.fixedStoreMillis : -1;
+        return environment.fixedStoreMillis;
+    }
+
+    @Override
+    public Executor getRequestExecutor() {
+        return task -> {
+            batches.get().inTask = true;
+            try {
+                task.run();
+            } finally {
+                batches.get().inTask = false;
+            }
+        };
     }
 
     private void injectProcessFault() {

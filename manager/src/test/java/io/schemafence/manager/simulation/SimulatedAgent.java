@@ -1,5 +1,8 @@
 package io.schemafence.manager.simulation;
 
+import com.google.protobuf.ByteString;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -8,7 +11,10 @@ import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.repository.verify.LostObjects;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +50,7 @@ public final class SimulatedAgent {
         SimulatedAttempt previous = attemptsByBackup.get(request.getBackupId());
         if (previous == null || !previous.hasId(request.getAttemptId())) {
             stopAttempt(request.getBackupId());
+            node.attemptCount++;
             node.epochBeforeSnapshot = environment.cluster.getEpoch();
             attemptsByBackup.put(request.getBackupId(), SimulatedAttempt.start(environment, node, request));
         }
@@ -69,10 +76,24 @@ public final class SimulatedAgent {
             if (progress.getState() != UploadProgress.State.UPLOADED) {
                 throw new AgentException(AgentException.Kind.FAILED, progress.getError());
             }
+            BlobReference manifest = attempt.writeManifest(request);
             return FinishAttemptResponse.newBuilder()
-                    .setManifest(attempt.writeManifest(request))
+                    .setManifest(manifest)
+                    .setManifestContent(ByteString.copyFrom(environment.store.get(manifest.getKey())))
                     .build();
         });
+    }
+
+    /** Looks for no pack, so that it cannot hide a missing pin from the checker. */
+    AuditResponse audit(AuditRequest request) {
+        var unused = getAttempt(request.getBackupId(), request.getAttemptId());
+        AuditResponse.Builder response = AuditResponse.newBuilder()
+                .setLacksRoot(!LostObjects.findLostKeys(environment.store, List.of(request.getRootKey()))
+                        .isEmpty());
+        response.getLostObjectsBuilder()
+                .addAllManifestKeys(LostObjects.findLostKeys(
+                        environment.store, List.of(request.getManifest().getKey())));
+        return response.build();
     }
 
     void endBackup(EndBackupRequest request) {

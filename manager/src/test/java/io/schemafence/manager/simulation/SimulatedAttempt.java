@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
@@ -19,6 +20,7 @@ import io.schemafence.store.StoredObject;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -48,7 +50,9 @@ final class SimulatedAttempt {
         packPrefix = ObjectKeys.getNodePrefix(
                         node.getHostId(),
                         WriterId.parse(
-                                isPoint() ? request.getLogConfiguration().getSessionId() : request.getBackupId()))
+                                isPoint() || request.getStartUnconfirmed()
+                                        ? request.getLogConfiguration().getSessionId()
+                                        : request.getBackupId()))
                 + "pack-" + series + "-";
         manifest.setBackupId(request.getBackupId())
                 .setAttemptId(request.getAttemptId())
@@ -106,13 +110,19 @@ final class SimulatedAttempt {
         if (stopped) {
             return;
         }
+        boolean isLimited = node.exceedsPinLimit && request.hasMaxPinBytes();
         manifest.setSnapshotEpoch(node.epoch);
         environment.checker.recordSnapshot(request.getAttemptId());
         snapshot.complete(StartAttemptResponse.newBuilder()
                 .setStartEpoch(manifest.getStartEpoch())
                 .setSnapshotEpoch(node.epoch)
                 .setNodeReady(true)
+                .addAllUnsavedTableIds(isLimited ? List.of(new TableId(new UUID(1, 0)).toBytes()) : List.of())
                 .build());
+        if (isLimited) {
+            uploadNextPack();
+            return;
+        }
         node.agent.log.startCut(request).ifPresentOrElse(this::awaitCut, this::uploadSnapshot);
     }
 

@@ -45,16 +45,16 @@ public final class SimulatedCluster {
     private final List<Row> rows = new ArrayList<>();
     private boolean cmsAvailable = true;
 
-    SimulatedCluster(Environment environment) {
+    SimulatedCluster(Environment environment, int nodeCount) {
         this.environment = environment;
-        nodes = IntStream.range(0, NODE_COUNT)
+        nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new SimulatedNode(environment, index))
                 .toList();
         log.add(new Metadata(
                 IntStream.range(0, TABLE_COUNT)
                         .mapToObj(SimulatedCluster::createTable)
                         .toList(),
-                List.of(List.of(0, 1, 2), List.of(2, 3, 4))));
+                List.of(List.of(0, 1, 2), List.of(nodeCount - 3, nodeCount - 2, nodeCount - 1))));
     }
 
     public List<SimulatedNode> getNodes() {

@@ -8,6 +8,7 @@ import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.manager.backup.BackupProgress;
 import io.schemafence.manager.backup.BackupRequest;
 import io.schemafence.manager.backup.BackupSettings;
+import io.schemafence.manager.backup.BackupStart;
 import io.schemafence.manager.backup.PointLifecycle;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
@@ -69,6 +70,9 @@ public final class SimulatedManager {
     private final ClusterOwnership ownership;
     private final SessionService sessions;
     private final PointService points;
+    /** The time from the start of the last recovery point until its checks had ended. */
+    long lastPointMillis;
+
     private boolean controllingLogs;
     private boolean takingPoint;
 
@@ -105,7 +109,9 @@ public final class SimulatedManager {
                 store,
                 (state, id) -> {
                     environment.checker.recordRequest(id);
+                    long startMillis = environment.scheduler.getTimeMillis();
                     pointLifecycle.takePoint(state, id);
+                    lastPointMillis = environment.scheduler.getTimeMillis() - startMillis;
                 },
                 managerId,
                 clock,
@@ -121,9 +127,10 @@ public final class SimulatedManager {
     @CanIgnoreReturnValue
     BackupId runBackup(BackupId id, TableSelection selection, ScheduleSlot slot) throws InterruptedException {
         environment.checker.recordRequest(id);
-        BackupLifecycle.StartedBackup started =
-                lifecycle.startBackup(new BackupRequest("operator", selection, false, id, slot));
-        lifecycle.runBackup(id, started.members(), new BackupProgress());
+        BackupStart start = lifecycle.prepareStart(new BackupRequest("operator", selection, false, id, slot));
+        environment.scheduler.startTask(start::appendRecord);
+        lifecycle.runBackup(start, new BackupProgress());
+        var unused = start.getState();
         return id;
     }
 
@@ -146,7 +153,7 @@ public final class SimulatedManager {
                             id.get(),
                             managerId,
                             state.findLease(id.get()).orElseThrow().generation()));
-            lifecycle.runBackup(id.get(), members, new BackupProgress());
+            lifecycle.resumeBackup(id.get(), members, new BackupProgress());
         }
     }
 

@@ -1,6 +1,8 @@
 package io.schemafence.manager.simulation;
 
 import io.schemafence.manager.cluster.AgentClient;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -44,13 +46,15 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<NodeState> getNodeState(String endpoint, NodeStateRequest request, Duration timeout) {
-        return sendCall(endpoint, node -> {
-            NodeState.Builder state = node.getState(request).toBuilder().setMachineId(machineId);
-            if (node.transactionMillis > 0) {
-                state.setTransactionUse(TransactionUse.getDefaultInstance());
-            }
-            return answerAfter(node.stateMillis, state.build());
-        });
+        return sendCall(endpoint, node -> answerAfter(node.stateMillis, readState(node, request)));
+    }
+
+    private NodeState readState(SimulatedNode node, NodeStateRequest request) {
+        NodeState.Builder state = node.getState(request).toBuilder().setMachineId(machineId);
+        if (node.transactionMillis > 0) {
+            state.setTransactionUse(TransactionUse.getDefaultInstance());
+        }
+        return state.build();
     }
 
     @Override
@@ -92,7 +96,13 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<StartAttemptResponse> startAttempt(String endpoint, StartAttemptRequest request) {
-        return sendCall(endpoint, node -> node.agent.startAttempt(request));
+        return sendCall(endpoint, node -> {
+            NodeState stateBefore = readState(node, NodeStateRequest.getDefaultInstance());
+            return node.agent
+                    .startAttempt(request)
+                    .thenApply(response ->
+                            response.toBuilder().setStateBefore(stateBefore).build());
+        });
     }
 
     @Override
@@ -102,7 +112,16 @@ final class SimulatedNetwork implements AgentClient {
 
     @Override
     public CompletableFuture<FinishAttemptResponse> finishAttempt(String endpoint, FinishAttemptRequest request) {
-        return sendCall(endpoint, node -> node.agent.finishAttempt(request));
+        return sendCall(
+                endpoint,
+                node -> node.agent
+                        .finishAttempt(request)
+                        .thenCompose(response -> answerAfter(node.manifestMillis, response)));
+    }
+
+    @Override
+    public CompletableFuture<AuditResponse> audit(String endpoint, AuditRequest request) {
+        return sendCall(endpoint, node -> answerAfter(node.auditMillis, node.agent.audit(request)));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
@@ -39,7 +40,17 @@ public final class SimulatedNode {
     /** If true, the plugin has not finished looking for data gaps. */
     public boolean checkingGaps;
 
-    public boolean catchingUp;
+    /** If true, an attempt with a pin limit leaves a table unsaved. */
+    public boolean exceedsPinLimit;
+
+    public boolean hasWritesBelowQuorum;
+    public int backupProtocolVersion = BackupProtocol.VERSION;
+    /** The delay of each answer to {@code FinishAttempt}. */
+    public long manifestMillis;
+    /** The delay of each answer to {@code Audit}. */
+    public long auditMillis;
+    /** The attempts that the agent has started. */
+    public int attemptCount;
 
     /** The delay of each answer with the node's state. */
     public long stateMillis;
@@ -95,7 +106,9 @@ public final class SimulatedNode {
                 .setPartitioner("org.apache.cassandra.dht.Murmur3Partitioner")
                 .setEpoch(epoch)
                 .setReady(true)
-                .setCatchingUp(catchingUp)
+                .setHasWritesBelowQuorum(hasWritesBelowQuorum)
+                .setAgentBackupProtocolVersion(backupProtocolVersion)
+                .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
                 .setPluginProtocolVersion(RestoreProtocol.VERSION)
                 .setDataGaps(describeGaps())
                 .setClockMillis(environment.scheduler.getTimeMillis())

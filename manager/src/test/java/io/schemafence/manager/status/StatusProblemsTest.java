@@ -11,6 +11,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -167,13 +168,28 @@ class StatusProblemsTest {
     void outdatedPluginIsReportedAlthoughItsAgentIsUpgraded() {
         NodeState outdated = NODE.toBuilder()
                 .setAgentProtocolVersion(RestoreProtocol.VERSION)
+                .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
                 .build();
         NodeState upgraded = outdated.toBuilder()
                 .setPluginProtocolVersion(RestoreProtocol.VERSION)
+                .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
                 .build();
         StatusProblems problems = new StatusProblems(NOW);
 
         problems.checkProtocolVersions(List.of(outdated, upgraded));
+
+        assertThat(problems.getProblems()).map(Problem::code).containsExactly("version_mismatch");
+    }
+
+    @Test
+    void otherBackupProtocolVersionIsReported() {
+        StatusProblems problems = new StatusProblems(NOW);
+
+        problems.checkProtocolVersions(List.of(NODE.toBuilder()
+                .setAgentProtocolVersion(RestoreProtocol.VERSION)
+                .setPluginProtocolVersion(RestoreProtocol.VERSION)
+                .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
+                .build()));
 
         assertThat(problems.getProblems()).map(Problem::code).containsExactly("version_mismatch");
     }

@@ -6,6 +6,7 @@ import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param step what a running backup is waiting for
  * @param droppedTables the {@code keyspace.table} names that were dropped during the backup
  * @param uncountedReplicas the saved nodes that may have lacked data
+ * @param stepMillis the time that the manager spent in each step, which only that manager knows
  */
 public record BackupView(
         String id,
@@ -42,7 +44,8 @@ public record BackupView(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<KeyspaceCoverageView> keyspaceCoverage,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<TableProblemView> tableProblems,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> droppedTables,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<UncountedReplica> uncountedReplicas) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<UncountedReplica> uncountedReplicas,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> stepMillis) {
 
     /**
      * One node's part.
@@ -50,6 +53,7 @@ public record BackupView(
      * @param state {@code saved}, or while the backup runs: {@code connecting}, {@code unreachable},
      *     {@code snapshotting}, {@code uploading}, {@code uploaded} or {@code finishing}
      * @param pendingBytes what the node has still to upload
+     * @param stepMillis null while the backup runs, and before version 0.4.0
      */
     public record NodeView(
             String hostId,
@@ -61,7 +65,41 @@ public record BackupView(
             long totalBytes,
             long uploadedBytes,
             long pendingBytes,
-            @Nullable String cassandraVersion) {}
+            @Nullable String cassandraVersion,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            StepMillis stepMillis) {
+        private NodeView withAuditTime(@Nullable Long auditMillis) {
+            return new NodeView(
+                    hostId,
+                    address,
+                    datacenter,
+                    rack,
+                    state,
+                    snapshotEpoch,
+                    totalBytes,
+                    uploadedBytes,
+                    pendingBytes,
+                    cassandraVersion,
+                    stepMillis == null
+                            ? null
+                            : new StepMillis(
+                                    stepMillis.snapshot(), stepMillis.upload(), stepMillis.manifest(), auditMillis));
+        }
+    }
+
+    /**
+     * The time from the request until one node had ended each step.
+     *
+     * @param audit follows the root manifest, so only the manager that ran the backup knows it
+     */
+    public record StepMillis(
+            long snapshot,
+            long upload,
+            long manifest,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long audit) {}
 
     /** A member of the cluster whose data the backup lacks. A listing has no {@code reason}. */
     public record MissingNodeView(
@@ -76,6 +114,34 @@ public record BackupView(
 
     /** Returns this view of a running backup with its manager's progress. */
     public BackupView withProgress(String currentStep, List<NodeView> currentNodes) {
+        return withNodes(
+                currentNodes.stream().mapToLong(NodeView::totalBytes).sum(),
+                currentNodes.stream().mapToLong(NodeView::uploadedBytes).sum(),
+                currentStep,
+                currentNodes,
+                null);
+    }
+
+    /** Returns this view of a committed backup with the times that only its manager knows. */
+    public BackupView withStepTimes(Map<String, Long> managerMillis, Map<String, Long> auditMillisByHostId) {
+        return withNodes(
+                totalBytes,
+                uploadedBytes,
+                step,
+                nodes == null
+                        ? null
+                        : nodes.stream()
+                                .map(node -> node.withAuditTime(auditMillisByHostId.get(node.hostId())))
+                                .toList(),
+                managerMillis);
+    }
+
+    private BackupView withNodes(
+            long currentTotalBytes,
+            long currentUploadedBytes,
+            @Nullable String currentStep,
+            @Nullable List<NodeView> currentNodes,
+            @Nullable Map<String, Long> managerMillis) {
         return new BackupView(
                 id,
                 status,
@@ -86,8 +152,8 @@ public record BackupView(
                 schemaEpoch,
                 coverage,
                 missingNodes,
-                currentNodes.stream().mapToLong(NodeView::totalBytes).sum(),
-                currentNodes.stream().mapToLong(NodeView::uploadedBytes).sum(),
+                currentTotalBytes,
+                currentUploadedBytes,
                 repackedBytes,
                 includes,
                 excludes,
@@ -100,6 +166,7 @@ public record BackupView(
                 keyspaceCoverage,
                 tableProblems,
                 droppedTables,
-                uncountedReplicas);
+                uncountedReplicas,
+                managerMillis);
     }
 }

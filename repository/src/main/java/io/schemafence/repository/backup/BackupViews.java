@@ -3,6 +3,7 @@ package io.schemafence.repository.backup;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.KeyspaceCoverage;
+import io.schemafence.protocol.format.NodeStepTimes;
 import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
@@ -121,7 +122,8 @@ public final class BackupViews {
                         manifest.map(RootManifest::getDroppedTablesList),
                         dropped -> dropped.getTable().getKeyspace() + "."
                                 + dropped.getTable().getName()),
-                manifest.map(UncountedReplica::listReplicas).orElse(null));
+                manifest.map(UncountedReplica::listReplicas).orElse(null),
+                null);
     }
 
     private static <T, V> @Nullable List<V> describeAll(Optional<List<T>> elements, Function<T, V> describe) {
@@ -145,6 +147,7 @@ public final class BackupViews {
 
     private static NodeView describeNode(SavedNode saved) {
         RingNode node = saved.getNode();
+        NodeStepTimes times = saved.getStepTimes();
         return new NodeView(
                 HostId.fromBytes(node.getHostId()).toString(),
                 node.getAddress(),
@@ -155,7 +158,11 @@ public final class BackupViews {
                 saved.getTotalBytes(),
                 saved.getUploadedBytes(),
                 0,
-                saved.getCassandraVersion());
+                saved.getCassandraVersion(),
+                saved.hasStepTimes()
+                        ? new BackupView.StepMillis(
+                                times.getSnapshotMillis(), times.getUploadMillis(), times.getManifestMillis(), null)
+                        : null);
     }
 
     private static KeyspaceCoverageView describeCoverage(KeyspaceCoverage coverage) {

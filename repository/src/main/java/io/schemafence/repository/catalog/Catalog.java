@@ -11,8 +11,11 @@ import java.time.Clock;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +75,25 @@ public final class Catalog {
      */
     public CatalogState read() {
         return reader.addUnrecordedDamage(reader.readState());
+    }
+
+    /**
+     * Like {@link #read}, but with one round of concurrent requests if no record follows the cached state, or {@code
+     * known} if that is newer.
+     */
+    public CompletableFuture<CatalogState> readAsync(CatalogState known, Executor executor) {
+        CatalogState cached = getCachedState();
+        CatalogState newest = cached.position() >= known.position() ? cached : known;
+        long position = newest.position();
+        return Stream.<Supplier<Boolean>>of(
+                        () -> reader.isConfirmed()
+                                && log.hasPrimary(position, newest.log().sha256()),
+                        () -> store.find(RecordLog.getKey(position + 1)).isEmpty(),
+                        () -> store.find(RecordLog.getMirrorKey(position + 1)).isEmpty())
+                .map(check -> CompletableFuture.supplyAsync(check, executor).exceptionally(failure -> false))
+                .reduce((first, second) -> first.thenCombine(second, Boolean::logicalAnd))
+                .orElseThrow()
+                .thenApplyAsync(isNewest -> isNewest ? newest : read(), executor);
     }
 
     /**
@@ -167,6 +189,41 @@ public final class Catalog {
 
     /** Like {@link #append(String, Function)}, but returns the current state if the factory derives no event from it. */
     public CatalogState appendIfPresent(String actor, Function<CatalogState, Optional<CatalogEvent>> eventFactory) {
+        return appendIfPresent(actor, eventFactory, CatalogState.EMPTY);
+    }
+
+    /** Like {@link #append(String, Function)}, but does not repeat a {@link #confirmPredecessor} of {@code confirmed}. */
+    public CatalogState append(
+            String actor, Function<CatalogState, CatalogEvent> eventFactory, CatalogState confirmed) {
+        return appendIfPresent(actor, state -> Optional.of(eventFactory.apply(state)), confirmed);
+    }
+
+    /** Derives a record from the cached state, without a request. Returns empty where only a fresh state can decide. */
+    public Optional<Proposal> proposeRecord(String actor, Function<CatalogState, Optional<CatalogEvent>> eventFactory) {
+        try {
+            return reader.isConfirmed()
+                    ? createProposal(reader.getCachedState(), actor, eventFactory)
+                    : Optional.empty();
+        } catch (RuntimeException e) {
+            // An append throws it again if it holds.
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Appends {@code proposal} at its position or not at all, and otherwise has the contract of {@link #append(String, Function)}.
+     *
+     * @param onCreated runs once readers see the record, one request before it is durable
+     * @return empty if the store holds another log than the one for which the record was proposed
+     */
+    public Optional<CatalogState> tryAppend(Proposal proposal, Runnable onCreated) {
+        return confirmPredecessor(proposal.state) && createRecord(proposal.encoded, onCreated)
+                ? Optional.of(finishAppend(proposal.state, proposal.nextState))
+                : Optional.empty();
+    }
+
+    private CatalogState appendIfPresent(
+            String actor, Function<CatalogState, Optional<CatalogEvent>> eventFactory, CatalogState confirmed) {
         boolean isFresh = !reader.isConfirmed();
         CatalogState state = isFresh ? reader.confirmState() : reader.getCachedState();
         while (true) {
@@ -183,9 +240,9 @@ public final class Catalog {
                 return state;
             }
             if (proposal.isPresent()
-                    && confirmPredecessor(state)
-                    && createRecord(proposal.get().encoded())) {
-                return finishAppend(state, proposal.get().nextState());
+                    && ((!isFresh && state.log().equals(confirmed.log())) || confirmPredecessor(state))
+                    && createRecord(proposal.get().encoded, () -> {})) {
+                return finishAppend(state, proposal.get().nextState);
             }
             state = readAfterConflict(state, proposal.isPresent());
             isFresh = true;
@@ -217,12 +274,12 @@ public final class Catalog {
                     location,
                     state.log().minWriterVersion(),
                     ObjectKeys.createToken());
-            return new Proposal(encoded, state.applyRecord(encoded.record()));
+            return new Proposal(state, encoded, state.applyRecord(encoded.record()));
         });
     }
 
     /** Returns whether the store holds the newest record of {@code state}, and creates its mirror if its writer has not. */
-    private boolean confirmPredecessor(CatalogState state) {
+    public boolean confirmPredecessor(CatalogState state) {
         return state.position() == 0
                 || log.findIntactRecord(state.position())
                         .filter(stored ->
@@ -232,7 +289,7 @@ public final class Catalog {
     }
 
     /** Returns false if another record has the position. */
-    private boolean createRecord(CatalogCodec.EncodedRecord encoded) {
+    private boolean createRecord(CatalogCodec.EncodedRecord encoded, Runnable onCreated) {
         String key = RecordLog.getKey(encoded.record().header().position());
         byte[] bytes = encoded.bytes().toByteArray();
         // A backup, session or series that cannot store its start would only use up the reserve.
@@ -246,6 +303,9 @@ public final class Catalog {
                         || event instanceof PointEvents.SeriesOpened)
                 ? store.createIfAbsent(key, bytes)
                 : reserve.createIfAbsent(key, bytes);
+        if (hasPrimary) {
+            onCreated.run();
+        }
         try {
             return hasPrimary && createMirror(encoded.record(), encoded.bytes());
         } catch (StoreException e) {
@@ -292,5 +352,21 @@ public final class Catalog {
         }
     }
 
-    private record Proposal(CatalogCodec.EncodedRecord encoded, CatalogState nextState) {}
+    /** A validated record for the position after one state. */
+    public static final class Proposal {
+        private final CatalogState state;
+        private final CatalogCodec.EncodedRecord encoded;
+        private final CatalogState nextState;
+
+        private Proposal(CatalogState state, CatalogCodec.EncodedRecord encoded, CatalogState nextState) {
+            this.state = state;
+            this.encoded = encoded;
+            this.nextState = nextState;
+        }
+
+        /** Returns the state that the record gives if it gets its position. */
+        public CatalogState getNextState() {
+            return nextState;
+        }
+    }
 }

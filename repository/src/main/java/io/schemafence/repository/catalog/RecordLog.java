@@ -75,6 +75,13 @@ final class RecordLog {
                         .isPresent();
     }
 
+    /** Like {@link #containsRecord}, but reads only the primary, and throws if that is damaged. */
+    boolean hasPrimary(long position, String sha256) {
+        return readObject(getKey(position), position)
+                .filter(stored -> stored.record().sha256().equals(sha256))
+                .isPresent();
+    }
+
     /** Returns whether the store holds the newest record of {@code state}, whose hash covers all earlier ones. */
     boolean containsState(CatalogState state) {
         return containsRecord(state.position(), state.log().sha256());

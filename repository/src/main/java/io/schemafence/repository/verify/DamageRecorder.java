@@ -165,19 +165,27 @@ public final class DamageRecorder {
      * recorded after its start, the same record marks it. Without such records this costs no further request.
      */
     public void appendCommit(BackupEvents.BackupCommitted commit) {
+        appendCommit(commit, CatalogState.EMPTY);
+    }
+
+    /** Like {@link #appendCommit(BackupEvents.BackupCommitted)}, after a {@link Catalog#confirmPredecessor} of {@code confirmed}. */
+    public void appendCommit(BackupEvents.BackupCommitted commit, CatalogState confirmed) {
         Map<Set<String>, Optional<Damage>> damageByKeys = new HashMap<>(Map.of(Set.of(), Optional.empty()));
-        catalog.append(commit.managerId(), state -> {
-            long startPosition = state.getBackup(commit.id()).start().position();
-            Set<String> newKeys =
-                    Set.copyOf(Maps.filterValues(state.reuse().damagedKeys(), position -> position > startPosition)
-                            .keySet());
-            return commit.withDamage(damageByKeys
-                    .computeIfAbsent(
-                            newKeys,
-                            keys -> new DamageScanner(store, ReferencedObjects.ofKeys(keys))
-                                    .findDamage(commit.result().rootManifest()))
-                    .orElse(null));
-        });
+        catalog.append(
+                commit.managerId(),
+                state -> {
+                    long startPosition = state.getBackup(commit.id()).start().position();
+                    Set<String> newKeys = Set.copyOf(
+                            Maps.filterValues(state.reuse().damagedKeys(), position -> position > startPosition)
+                                    .keySet());
+                    return commit.withDamage(damageByKeys
+                            .computeIfAbsent(
+                                    newKeys,
+                                    keys -> new DamageScanner(store, ReferencedObjects.ofKeys(keys))
+                                            .findDamage(commit.result().rootManifest()))
+                            .orElse(null));
+                },
+                confirmed);
     }
 
     /** Reads the recorded objects again, and clears the damage of each backup for which they are intact. */
