@@ -31,6 +31,7 @@
     <module>testing/testkit</module>
     <module>testing/tools</module>
     <module>distribution</module>
+    <module>distribution/node</module>
     <module>testing/acceptance</module>
   </modules>
 
@@ -144,6 +145,24 @@
               <goals>
                 <goal>create</goal>
               </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>single</goal>
+              </goals>
+              <configuration>
+                <outputDirectory>${maven.multiModuleProjectDirectory}/target</outputDirectory>
+                <appendAssemblyId>false</appendAssemblyId>
+                <attach>false</attach>
+                <tarLongFileMode>posix</tarLongFileMode>
+              </configuration>
             </execution>
           </executions>
         </plugin>

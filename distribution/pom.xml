@@ -9,7 +9,7 @@
   </parent>
   <artifactId>schemafence-distribution</artifactId>
   <packaging>pom</packaging>
-  <description>Lays out the runtime directory, and writes the packages</description>
+  <description>Lays out the runtime directory, and writes the full package</description>
 
   <dependencies>
     <dependency>
@@ -157,30 +157,17 @@
                     <argument>io.schemafence.cli.Main</argument>
                     <argument>completion</argument>
                   </arguments>
-                  <outputFile>${project.build.directory}/schemafence.bash</outputFile>
+                  <outputFile>${schemafence.home}/schemafence.bash</outputFile>
                 </configuration>
               </execution>
             </executions>
           </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-                <configuration>
-                  <descriptors>src/main/assembly/distribution.xml</descriptors>
-                  <outputDirectory>${maven.multiModuleProjectDirectory}/target</outputDirectory>
-                  <finalName>schemafence-${project.version}</finalName>
-                  <appendAssemblyId>false</appendAssemblyId>
-                  <attach>false</attach>
-                  <tarLongFileMode>posix</tarLongFileMode>
-                </configuration>
-              </execution>
-            </executions>
+            <configuration>
+              <descriptors>src/main/assembly/full.xml</descriptors>
+              <finalName>schemafence-${project.version}</finalName>
+            </configuration>
           </plugin>
         </plugins>
       </build>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.schemafence</groupId>
-      <artifactId>schemafence-distribution</artifactId>
+      <artifactId>schemafence-node</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
       <type>pom</type>
@@ -103,6 +103,7 @@
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
           <systemPropertyVariables>
+            <schemafence.node.package>${maven.multiModuleProjectDirectory}/target/schemafence-node-${project.version}.tar.gz</schemafence.node.package>
             <schemafence.distribution>${maven.multiModuleProjectDirectory}/target/schemafence-${project.version}.tar.gz</schemafence.distribution>
           </systemPropertyVariables>
         </configuration>

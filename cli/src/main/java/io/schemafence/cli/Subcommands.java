@@ -46,12 +46,12 @@ final class Subcommands {
     private Subcommands() {}
 
     static List<String> getNames() {
-        return List.copyOf(CLASS_NAMES.keySet());
+        return CLASS_NAMES.keySet().stream().filter(Subcommands::isInstalled).toList();
     }
 
     /** Returns {@code name} if it is a command, and otherwise all commands, for help and suggestions. */
     static List<String> selectNames(String name) {
-        return CLASS_NAMES.containsKey(name) ? List.of(name) : getNames();
+        return isInstalled(name) ? List.of(name) : getNames();
     }
 
     static Class<?> loadClass(String name) {
@@ -60,5 +60,12 @@ final class Subcommands {
         } catch (ClassNotFoundException e) {
             throw new IllegalStateException("The class of command " + name + " is missing", e);
         }
+    }
+
+    /** The node package lacks the tools. */
+    private static boolean isInstalled(String name) {
+        String className = CLASS_NAMES.get(name);
+        return className != null
+                && (!className.startsWith("tools.") || Subcommands.class.getResource("/io/schemafence/tools/") != null);
     }
 }

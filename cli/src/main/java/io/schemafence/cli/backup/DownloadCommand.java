@@ -1,5 +1,6 @@
 package io.schemafence.cli.backup;
 
+import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.agent.download.BackupDownloader;
 import io.schemafence.agent.download.DownloadRequest;
@@ -77,7 +78,12 @@ final class DownloadCommand extends Subcommand {
     }
 
     private static SstableWorker launchWorker() throws IOException {
-        WorkerCommand command = WorkerCommand.forInstallation(Path.of(System.getProperty("schemafence.home")));
+        Path homeDirectory = Path.of(System.getProperty("schemafence.home"));
+        checkInput(
+                Files.isDirectory(homeDirectory.resolve("cassandra")),
+                "download needs the full package, which has Cassandra's jars, but %s is the node package",
+                homeDirectory);
+        WorkerCommand command = WorkerCommand.forInstallation(homeDirectory);
         SstableWorker worker = new SstableWorker(Files.createTempDirectory("schemafence"), () -> command);
         worker.launchProcess();
         return worker;

@@ -12,16 +12,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The unpacked schemafence-VERSION.tar.gz. A build with {@code -Dquick} writes that file only with {@code -Pdistribution}. */
+/** An unpacked package. A build with {@code -Dquick} writes the packages only with {@code -Pdistribution}. */
 record Distribution(Path directory, Map<String, String> environment) {
     static Distribution unpack(Path directory, Map<String, String> environment) throws IOException {
+        return unpack(System.getProperty("schemafence.distribution"), directory, environment);
+    }
+
+    static Distribution unpackNodePackage(Path directory, Map<String, String> environment) throws IOException {
+        return unpack(System.getProperty("schemafence.node.package"), directory, environment);
+    }
+
+    private static Distribution unpack(String archive, Path directory, Map<String, String> environment) throws IOException {
         Files.createDirectories(directory);
         CommandResult.runCommand(
                         List.of(
                                 "tar",
                                 "-xzf",
-                                System.getProperty("schemafence.distribution"),
-                                "--no-same-owner",
+archive,                                "--no-same-owner",
                                 "--strip-components=1",
                                 "-C",
                                 directory.toString()),

@@ -47,7 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Follows docs/install.md with the distribution, an encrypted S3 repository, and three running stock nodes that have
+ * Follows docs/install.md with the node package, an encrypted S3 repository, and three running stock nodes that have
  * password authentication, two data directories, both SSTable formats and no plugin.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -79,7 +79,7 @@ class InstallIT {
                                 "data_file_directories",
                                 List.of(dataDirectory + "/first" + number, dataDirectory + "/second" + number))));
         S3Server store = FIXTURE.startS3Proxy();
-        distribution = Distribution.unpack(
+        distribution = Distribution.unpackNodePackage(
                 FIXTURE.createDirectory().resolve("path with spaces"), store.getClientEnvironment());
         configFile = FIXTURE.createDirectory().resolve("schemafence.yaml");
         assertThat(runCli("--version").stdout()).matches("schemafence [0-9]\\S+\n");
@@ -122,6 +122,20 @@ class InstallIT {
     }
 
     @Test
+    void nodePackageHasOnlyTheProduct() throws IOException {
+        try (Stream<Path> files = Files.walk(distribution.directory())) {
+            List<Path> jars = files.filter(file -> file.toString().endsWith(".jar")).toList();
+            assertThat(jars.stream().mapToLong(jar -> jar.toFile().length()).sum()).isBetween(1L, 95_000_000L);
+            assertThat(jars)
+                    .map(jar -> jar.getFileName().toString())
+                    .noneMatch(name -> name.matches("(cassandra|java-driver|s3proxy|schemafence-(test|tools)).*"));
+        }
+        assertThat(distribution.directory().resolve("NOTICE")).isNotEmptyFile();
+        assertThat(distribution.directory().resolve("archives/full.jsa")).isNotEmptyFile();
+        assertThat(runCli("--help").stdout()).contains("restore").doesNotContain("bench");
+    }
+
+    @Test
     void linksOfTheManualResolveInsideTheDistribution() throws IOException {
         Pattern relativeLink = Pattern.compile("]\\(([^)#:]+)[)#]");
         try (Stream<Path> files = Files.walk(distribution.directory())) {
@@ -138,7 +152,7 @@ class InstallIT {
 
     @Test
     @Order(2)
-    void restoresRowsOfBothDataDirectories() {
+    void restoresRowsOfBothDataDirectories() throws IOException {
         assertThat(dataDirectory.resolve("first1/shop")).isDirectoryRecursivelyContaining("glob:**-Data.db");
         assertThat(dataDirectory.resolve("second1/shop")).isDirectoryRecursivelyContaining("glob:**-Data.db");
         assertThat(runCli("backup").stdout()).containsPattern("Status +restorable");
@@ -150,7 +164,9 @@ class InstallIT {
                         .mapToObj(id -> id + " note" + id)
                         .toList());
         Path outputDirectory = FIXTURE.createDirectory();
-        runCli("download", "latest", "--include", "shop.*", "--output-directory", outputDirectory);
+        Object[] download = {"download", "latest", "--include", "shop.*", "--output-directory", outputDirectory};
+        assertThat(distribution.runCli(configFile, download).stderr()).contains("needs the full package");
+        Distribution.unpack(FIXTURE.createDirectory(), distribution.environment()).runCli(configFile, download).requireSuccess();
         assertThat(outputDirectory).isDirectoryRecursivelyContaining("glob:**-Data.db");
     }
 

@@ -1,5 +1,5 @@
 /** Records the classes that commands load, for the class data archives. */
 @NullMarked
-package io.schemafence.tools.training;
+package io.schemafence.cli.training;
 
 import org.jspecify.annotations.NullMarked;

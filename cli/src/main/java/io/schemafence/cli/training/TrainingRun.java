@@ -1,5 +1,6 @@
-package io.schemafence.tools.training;
+package io.schemafence.cli.training;
 
+import io.schemafence.repository.Repository;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.net.httpserver.HttpExchange;
@@ -21,9 +22,6 @@ import io.schemafence.store.ObjectStore;
 import io.schemafence.store.ObjectWrites;
 import io.schemafence.store.s3.S3ObjectStore;
 import io.schemafence.store.s3.S3Settings;
-import io.schemafence.testkit.bench.Report;
-import io.schemafence.testkit.density.RepositoryBenchmark;
-import io.schemafence.testkit.density.RepositoryShape;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
@@ -96,9 +94,12 @@ public final class TrainingRun {
 
     private void readRepository() throws IOException {
         System.setProperty("schemafence.preload", "repository");
-        new RepositoryBenchmark(directory, RepositoryShape.SMALLEST, new Report(log)).runBenchmark(false);
         RepositorySettings settings = RepositorySettings.forDirectory(directory.resolve("repository"));
-        for (String command : List.of("list", "show latest", "audit")) {
+        try (Repository repository = Repository.openForWriting(settings)) {
+            repository.checkWritable();
+            TrainingBackup.commitBackup(repository);
+        }
+        for (String command : List.of("list", "show latest", "audit", "verify latest")) {
             runCommand(command, "repository: {uri: \"" + settings.uri() + "\"}");
         }
 

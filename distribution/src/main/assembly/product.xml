@@ -1,23 +1,21 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
-  <id>distribution</id>
-  <formats>
-    <format>tar.gz</format>
-  </formats>
+<!-- The files of both packages. -->
+<component xmlns="http://maven.apache.org/ASSEMBLY-COMPONENT/2.2.0">
   <fileSets>
     <fileSet>
       <directory>${schemafence.home}</directory>
       <outputDirectory/>
       <includes>
-        <include>**/*.jar</include>
+        <include>plugin/*.jar</include>
         <include>native/**/*.so</include>
       </includes>
     </fileSet>
     <fileSet>
-      <directory>..</directory>
+      <directory>${maven.multiModuleProjectDirectory}</directory>
       <outputDirectory/>
       <includes>
         <include>LICENSE</include>
+        <include>NOTICE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
@@ -27,23 +25,23 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>src/main/share</directory>
+      <directory>${maven.multiModuleProjectDirectory}/distribution/src/main/share</directory>
       <outputDirectory>share</outputDirectory>
     </fileSet>
   </fileSets>
   <files>
     <file>
-      <source>../bin/schemafence</source>
+      <source>${maven.multiModuleProjectDirectory}/bin/schemafence</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../cli/src/main/resources/io/schemafence/cli/setup/schemafence.yaml</source>
+      <source>${maven.multiModuleProjectDirectory}/cli/src/main/resources/io/schemafence/cli/setup/schemafence.yaml</source>
       <outputDirectory>share</outputDirectory>
     </file>
     <file>
-      <source>${project.build.directory}/schemafence.bash</source>
+      <source>${schemafence.home}/schemafence.bash</source>
       <outputDirectory>share/completion</outputDirectory>
     </file>
   </files>
-</assembly>
+</component>
