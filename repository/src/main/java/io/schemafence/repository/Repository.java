@@ -28,8 +28,8 @@ public final class Repository implements AutoCloseable {
             .setNameFormat("catalog-checkpoint")
             .build());
 
-    Repository(ObjectStore rawStore, RepositorySettings settings) {
-        store = new ValidatingObjectStore(rawStore, settings, true);
+    Repository(ObjectStore rawStore, RepositorySettings settings, Runnable creationCheck) {
+        store = new ValidatingObjectStore(rawStore, settings, creationCheck);
         mountCheck = rawStore instanceof MountCheckingObjectStore directory ? directory::checkMountedOrNew : () -> {};
         catalog = new Catalog(store, Clock.systemUTC(), checkpointExecutor, settings.formatLocation());
     }
@@ -62,14 +62,14 @@ public final class Repository implements AutoCloseable {
         return openForWriting(settings, () -> {});
     }
 
-    /** Like {@link #openForWriting(RepositorySettings)}. {@code creationCheck} throws if a directory without a repository may be a bare mount point. */
+    /** Like {@link #openForWriting(RepositorySettings)}. {@code creationCheck} throws if a missing repository may be unmounted or deleted by mistake. */
     public static Repository openForWriting(RepositorySettings settings, Runnable creationCheck) {
-        return new Repository(openRawStore(settings, creationCheck), settings);
+        return new Repository(openRawStore(settings, creationCheck), settings, creationCheck);
     }
 
     /** Opens only the store, for an agent, without a request. Writes fail until a manager has created the repository. */
     public static ObjectStore openStore(RepositorySettings settings) {
-        return new ValidatingObjectStore(openRawStore(settings, () -> {}), settings, false);
+        return new ValidatingObjectStore(openRawStore(settings, () -> {}), settings, null);
     }
 
     /**

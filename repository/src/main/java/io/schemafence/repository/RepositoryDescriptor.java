@@ -2,7 +2,6 @@ package io.schemafence.repository;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.repository.catalog.CatalogCodec;
 import io.schemafence.repository.encryption.EncryptingObjectStore;
 import io.schemafence.store.CorruptObjectException;
@@ -56,10 +55,15 @@ final class RepositoryDescriptor {
         return content;
     }
 
-    /** Creates whichever of the two objects is absent. {@code store} applies the configured encryption. */
-    void createMissingObjects(ObjectStore store) {
+    /**
+     * Creates whichever of the two objects is absent. {@code store} applies the configured encryption, and {@code creationCheck}
+     * throws to refuse a new repository.
+     */
+    void createMissingObjects(ObjectStore store, Runnable creationCheck) {
         if (readContent().isEmpty()) {
-            checkRecordsReadable(store);
+            if (!checkRecordsReadable(store)) {
+                creationCheck.run();
+            }
             rawStore.createIfAbsent(KEY, addChecksum(createContent(settings)));
         }
         if (rawStore.findSize(COPY_KEY).isEmpty()) {
@@ -106,7 +110,6 @@ final class RepositoryDescriptor {
     }
 
     /** Returns whether the catalog has records, and fails if the settings cannot read any of the first three. */
-    @CanIgnoreReturnValue
     private boolean checkRecordsReadable(ObjectStore store) {
         List<String> keys = rawStore.list(ObjectKeys.CATALOG_PREFIX + "records/")
                 .limit(3)

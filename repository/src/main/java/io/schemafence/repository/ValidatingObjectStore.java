@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the repository's descriptor before the first read, and that the repository exists before the first write.
@@ -35,15 +36,16 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
     private final RepositoryDescriptor descriptor;
     private final ObjectStore rawStore;
     private final RepositorySettings settings;
-    private final boolean mayInitialize;
+    private final @Nullable Runnable creationCheck;
     private volatile boolean descriptorChecked;
     private volatile boolean writable;
 
-    ValidatingObjectStore(ObjectStore rawStore, RepositorySettings settings, boolean mayInitialize) {
+    /** Creates a missing repository if there is a {@code creationCheck}, and that does not throw. */
+    ValidatingObjectStore(ObjectStore rawStore, RepositorySettings settings, @Nullable Runnable creationCheck) {
         super(settings.applyEncryption(rawStore));
         this.rawStore = rawStore;
         this.settings = settings;
-        this.mayInitialize = mayInitialize;
+        this.creationCheck = creationCheck;
         descriptor = new RepositoryDescriptor(rawStore, settings);
     }
 
@@ -71,10 +73,10 @@ final class ValidatingObjectStore extends ForwardingObjectStore {
         if (writable) {
             return;
         }
-        if (mayInitialize) {
+        if (creationCheck != null) {
             checkDescriptor();
             checkConditionalWrites();
-            descriptor.createMissingObjects(getDelegate());
+            descriptor.createMissingObjects(getDelegate(), creationCheck);
         }
         if (!checkDescriptor()) {
             throw new StoreException("There is no repository at " + settings.uri()

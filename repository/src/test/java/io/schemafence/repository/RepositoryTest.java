@@ -81,7 +81,7 @@ class RepositoryTest {
                 return true;
             }
         };
-        try (Repository repository = new Repository(unconditional, createSettings(null))) {
+        try (Repository repository = new Repository(unconditional, createSettings(null), () -> {})) {
             assertThatThrownBy(() -> appendRecord(repository)).hasMessageContaining("ignores If-None-Match");
         }
         assertThat(unconditional.list("catalog/records/")).isEmpty();

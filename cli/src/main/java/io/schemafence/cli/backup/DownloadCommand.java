@@ -1,6 +1,7 @@
 package io.schemafence.cli.backup;
 
 import static io.schemafence.protocol.input.InvalidInputException.checkInput;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.agent.download.BackupDownloader;
 import io.schemafence.agent.download.DownloadRequest;

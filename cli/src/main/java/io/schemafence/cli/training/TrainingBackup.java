@@ -1,32 +1,25 @@
 package io.schemafence.cli.training;
 
+import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
-import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Coverage;
-import io.schemafence.repository.catalog.RetentionEvents;
-import io.schemafence.repository.manifest.RootManifests;
-import java.time.Clock;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.schemafence.protocol.format.NodeManifest;
-import io.schemafence.protocol.format.RingNode;
-import io.schemafence.repository.Repository;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.manifest.RootManifests;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
 
 /** Gives the commands of a {@link TrainingRun} something to read. */
 final class TrainingBackup {
@@ -39,15 +32,20 @@ final class TrainingBackup {
         BackupId id = BackupId.generate();
         HostId hostId = new HostId(UUID.randomUUID());
         Epoch epoch = new Epoch(1);
-        repository.getCatalog().append(
-                ACTOR,
-                state -> new BackupEvents.BackupStarted(
-                        id,
-                        new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, epoch),
-                        ClusterIdentity.ofFingerprints(ACTOR, List.of("disk")),
+        repository
+                .getCatalog()
+                .append(
                         ACTOR,
-                        state.selectPins(TableSelection.ALL)));
-        NodeManifest manifest = NodeManifest.newBuilder().setBackupId(id.value()).setHostId(hostId.toBytes()).build();
+                        state -> new BackupEvents.BackupStarted(
+                                id,
+                                new BackupParameters(TableSelection.ALL, false, Duration.ofHours(1), null, epoch),
+                                ClusterIdentity.ofFingerprints(ACTOR, List.of("disk")),
+                                ACTOR,
+                                state.selectPins(TableSelection.ALL)));
+        NodeManifest manifest = NodeManifest.newBuilder()
+                .setBackupId(id.value())
+                .setHostId(hostId.toBytes())
+                .build();
         RootManifest root = RootManifest.newBuilder()
                 .setBackupId(id.value())
                 .addNodes(SavedNode.newBuilder()
@@ -55,7 +53,16 @@ final class TrainingBackup {
                         .setManifest(NodeManifests.write(repository.getStore(), manifest)))
                 .build();
         BackupResult result = new BackupResult(
-                RootManifests.write(repository.getStore(), root), BackupStatus.RESTORABLE, epoch, Coverage.ALL, List.of(), 0, 0, 0);
-        repository.getCatalog().append(ACTOR, new BackupEvents.BackupCommitted(id, ACTOR, result, null, List.of(hostId)));
+                RootManifests.write(repository.getStore(), root),
+                BackupStatus.RESTORABLE,
+                epoch,
+                Coverage.ALL,
+                List.of(),
+                0,
+                0,
+                0);
+        repository
+                .getCatalog()
+                .append(ACTOR, new BackupEvents.BackupCommitted(id, ACTOR, result, null, List.of(hostId)));
     }
 }

@@ -1,6 +1,5 @@
 package io.schemafence.cli.training;
 
-import io.schemafence.repository.Repository;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.net.httpserver.HttpExchange;
@@ -14,6 +13,7 @@ import io.schemafence.cli.command.ExitCode;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
+import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.store.HedgingObjectStore;
 import io.schemafence.store.ObjectContent;

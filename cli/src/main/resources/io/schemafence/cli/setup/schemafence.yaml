@@ -41,7 +41,8 @@ agent:
   #port: 8481
   # The other agents connect to this port during a restore.
   #peer_port: 8482
-  # A backup fails when a data volume has less free space. Default: 2% of the volume, at most 20GiB.
+  # With less free space on a data volume, the node releases its pinned files and backups go on without it.
+  # Default: 2% of the volume, at most 20GiB.
   #min_free_space: 20GiB
 
 backup:

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 
-/** Tells a bare mount point from a new directory repository, by the {@link CatalogMarks marks} of the seed agents. Thread-safe. */
+/** Tells a bare mount point or an emptied bucket from a new repository, by the {@link CatalogMarks marks} of the seed agents. Thread-safe. */
 public final class RepositoryCreationGuard {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -55,13 +55,13 @@ public final class RepositoryCreationGuard {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,
                     "There is no repository at " + location + ". It is created once one of the agents " + seeds
-                            + " confirms that the cluster has never used that directory");
+                            + " confirms that the cluster has never used that address");
         }
         if (marks.stream().anyMatch(mark -> CatalogMarks.hasLocation(mark, location))) {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,
                     "The cluster's repository is missing from " + location
-                            + ". Mount it. Only if it was emptied on purpose, run `schemafence repository adopt` to start a new one");
+                            + ". Mount it, or undelete its objects. Only if it was emptied on purpose, run `schemafence repository adopt` to start a new one");
         }
     }
 

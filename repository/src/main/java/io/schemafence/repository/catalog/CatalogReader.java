@@ -107,7 +107,7 @@ final class CatalogReader {
     private CatalogFaultException reportLostState(CatalogState known, CatalogState stored) {
         String lostRecord = CatalogLoader.describeLostRecord(known.position())
                 + (stored.position() == 0
-                        ? ", and the log is empty (mount the repository, or restart the managers if it was emptied on purpose)"
+                        ? ", and the log is empty (mount the repository or undelete its objects; if it was emptied on purpose, restart the managers and run `schemafence repository adopt`)"
                         : "");
         setFault(lostRecord);
         writeWitness(known.position(), known.log().sha256(), stored);
