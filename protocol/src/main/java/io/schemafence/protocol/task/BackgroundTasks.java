@@ -2,6 +2,7 @@ package io.schemafence.protocol.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.plugin.TaskState;
@@ -28,11 +29,25 @@ public final class BackgroundTasks implements AutoCloseable {
         Duration runOnce() throws InterruptedException;
     }
 
+    /** Waits between two runs of a task. */
+    @FunctionalInterface
+    public interface Timer {
+        void awaitNextRun(TaskState task, Duration delay) throws InterruptedException;
+    }
+
+    private static volatile Timer timer = (task, delay) -> TimeUnit.NANOSECONDS.sleep(delay.toNanos());
+
     /** How long {@link #close} waits for the interrupted iterations, which may be writing a file. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Map<String, TaskState> statesByName = new ConcurrentHashMap<>();
+
+    /** Replaces the timer of all tasks in this process, so that a test can suspend and run them. */
+    @VisibleForTesting
+    public static void setTimer(Timer value) {
+        timer = value;
+    }
 
     /** Starts a task under a unique {@code name}. After failures its delay doubles from 1 s to {@code maxRetryDelay}. */
     public void startTask(String name, Duration maxRetryDelay, Iteration iteration) {
@@ -64,8 +79,8 @@ public final class BackgroundTasks implements AutoCloseable {
     private void repeatIterations(String name, Duration maxRetryDelay, Iteration iteration) {
         try {
             while (!Thread.interrupted()) {
-                TimeUnit.NANOSECONDS.sleep(
-                        runIteration(name, maxRetryDelay, iteration).toNanos());
+                Duration delay = runIteration(name, maxRetryDelay, iteration);
+                timer.awaitNextRun(requireNonNull(statesByName.get(name)), delay);
             }
         } catch (InterruptedException e) {
             LOGGER.debug("Task {} was stopped", name);

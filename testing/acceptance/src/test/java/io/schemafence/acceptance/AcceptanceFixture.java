@@ -30,6 +30,10 @@ import org.junit.jupiter.api.extension.TestWatcher;
  * turns both off for one class, and {@code SCHEMAFENCE_TEST_CONTINUOUS=false} for all.
  */
 public final class AcceptanceFixture implements BeforeAllCallback, AfterAllCallback, TestWatcher {
+    private static final NodeAdmission ADMISSION = new NodeAdmission(
+            Path.of(System.getProperty("schemafence.home"), "nodes.lock"),
+            Runtime.getRuntime().availableProcessors() * 3 / 2);
+
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
     private final AtomicInteger directoryCount = new AtomicInteger();
     private Path rootDirectory;
@@ -66,7 +70,9 @@ public final class AcceptanceFixture implements BeforeAllCallback, AfterAllCallb
                         .putYaml("counter_write_request_timeout", "10s")
                         .putYaml("read_request_timeout", "10s"));
         customizer.accept(settings);
-        return registerResource(new TestCluster(createDirectory(), settings));
+        AutoCloseable admission = Unchecked.call(
+                () -> ADMISSION.admitNodes(settings.build().nodes().size()));
+        return registerResource(new TestCluster(createDirectory(), settings, admission));
     }
 
     /** Starts S3Proxy. Use {@link S3Server#configureCluster} to point a cluster at it. */

@@ -11,6 +11,7 @@ import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Unchecked;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,11 +20,13 @@ import java.util.stream.Stream;
 public final class TestCluster extends LocalCluster {
     private final ClusterSettings.Builder settings;
     private final ImplicitLog implicitLog = new ImplicitLog(this);
+    private final AutoCloseable admission;
     private CqlSession session;
 
-    TestCluster(Path directory, ClusterSettings.Builder settings) {
+    TestCluster(Path directory, ClusterSettings.Builder settings, AutoCloseable admission) {
         super(initializeDirectory(directory, settings.build()));
         this.settings = settings;
+        this.admission = admission;
     }
 
     /** Runs {@code schemafence arguments} against this cluster, whatever the exit code. */
@@ -130,6 +133,7 @@ public final class TestCluster extends LocalCluster {
             session.close();
         }
         super.close();
+        Unchecked.run(admission::close);
         implicitLog.printUsage();
     }
 }

@@ -22,13 +22,15 @@ record Distribution(Path directory, Map<String, String> environment) {
         return unpack(System.getProperty("schemafence.node.package"), directory, environment);
     }
 
-    private static Distribution unpack(String archive, Path directory, Map<String, String> environment) throws IOException {
+    private static Distribution unpack(String archive, Path directory, Map<String, String> environment)
+            throws IOException {
         Files.createDirectories(directory);
         CommandResult.runCommand(
                         List.of(
                                 "tar",
                                 "-xzf",
-archive,                                "--no-same-owner",
+                                archive,
+                                "--no-same-owner",
                                 "--strip-components=1",
                                 "-C",
                                 directory.toString()),

@@ -124,8 +124,10 @@ class InstallIT {
     @Test
     void nodePackageHasOnlyTheProduct() throws IOException {
         try (Stream<Path> files = Files.walk(distribution.directory())) {
-            List<Path> jars = files.filter(file -> file.toString().endsWith(".jar")).toList();
-            assertThat(jars.stream().mapToLong(jar -> jar.toFile().length()).sum()).isBetween(1L, 95_000_000L);
+            List<Path> jars =
+                    files.filter(file -> file.toString().endsWith(".jar")).toList();
+            assertThat(jars.stream().mapToLong(jar -> jar.toFile().length()).sum())
+                    .isBetween(1L, 95_000_000L);
             assertThat(jars)
                     .map(jar -> jar.getFileName().toString())
                     .noneMatch(name -> name.matches("(cassandra|java-driver|s3proxy|schemafence-(test|tools)).*"));
@@ -166,7 +168,9 @@ class InstallIT {
         Path outputDirectory = FIXTURE.createDirectory();
         Object[] download = {"download", "latest", "--include", "shop.*", "--output-directory", outputDirectory};
         assertThat(distribution.runCli(configFile, download).stderr()).contains("needs the full package");
-        Distribution.unpack(FIXTURE.createDirectory(), distribution.environment()).runCli(configFile, download).requireSuccess();
+        Distribution.unpack(FIXTURE.createDirectory(), distribution.environment())
+                .runCli(configFile, download)
+                .requireSuccess();
         assertThat(outputDirectory).isDirectoryRecursivelyContaining("glob:**-Data.db");
     }
 

@@ -20,6 +20,7 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CqlSessions;
 import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.cluster.TaskControl;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.Closeable;
@@ -203,16 +204,17 @@ class RacingRestoreIT {
     }
 
     @Test
-    void managerOfAnotherRepositoryKeepsTheWriteBlock() throws InterruptedException {
+    void managerOfAnotherRepositoryKeepsTheWriteBlock() {
         String restoreId = startThrottledReplace("foreign");
         ServiceProcess manager = ServiceProcess.createManager(
                 FIXTURE.createDirectory(), cluster.getNode(2).getAddress(), cluster.getCli());
         manager.putConfig("repository.uri", FIXTURE.createDirectory().toUri().toString());
+        TaskControl tasks = manager.enableTaskControl();
         try {
             manager.start();
-            // A manager looks for abandoned blocks at its start and every 5 s. A pass that removes none has no effect
-            // to wait for.
-            Thread.sleep(8_000);
+            tasks.runTask("connections");
+            // This task removes abandoned blocks.
+            tasks.runTask("pending-nodes");
         } finally {
             manager.kill();
         }

@@ -2,9 +2,11 @@ package io.schemafence.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +64,19 @@ public final class ServiceProcess extends ManagedProcess {
         String script = "mkdir -p \"$0\" && echo $$ > \"$0/cgroup.procs\" && exec \"$@\" --cpu-cgroup \"$0\"";
         setCommandMapper(command -> Stream.concat(Stream.of("sh", "-c", script, directory.toString()), command.stream())
                 .toList());
+    }
+
+    /** Returns the control of this process's background tasks, which works from its next start by this object. */
+    public TaskControl enableTaskControl() {
+        TaskControl control = new TaskControl(getDirectory().resolve("tasks.sock"));
+        setCommandMapper(command -> {
+            List<String> controlled = new ArrayList<>(command);
+            controlled.addAll(
+                    command.indexOf(Installation.MAIN_CLASS),
+                    List.of(ControlledMain.class.getName(), control.socket().toString()));
+            return controlled;
+        });
+        return control;
     }
 
     public String getAddress() {

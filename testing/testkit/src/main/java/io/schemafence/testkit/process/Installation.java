@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The jars of a build or a distribution, under the directory that the property {@code schemafence.home} names. */
 public record Installation(Path homeDirectory) {
+    public static final String MAIN_CLASS = "io.schemafence.cli.Main";
+
     public static Installation getCurrent() {
         String home =
                 requireNonNull(System.getProperty("schemafence.home"), "system property schemafence.home is not set");
@@ -31,7 +33,7 @@ public record Installation(Path homeDirectory) {
     public List<String> buildCliCommand(List<String> jvmFlags, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(getJavaExecutable(), "-Dschemafence.home=" + homeDirectory));
         command.addAll(jvmFlags);
-        command.addAll(List.of("-cp", getClasspath("lib"), "io.schemafence.cli.Main"));
+        command.addAll(List.of("-cp", getClasspath("lib"), MAIN_CLASS));
         command.addAll(arguments);
         return command;
     }
