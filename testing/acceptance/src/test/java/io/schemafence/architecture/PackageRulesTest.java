@@ -58,7 +58,8 @@ class PackageRulesTest {
                         .that()
                         .resideInAPackage("io.schemafence.cli..")
                         .and()
-                        .resideOutsideOfPackages("..cli.service..", "..cli.config..", "..cli.setup..")
+                        .resideOutsideOfPackages(
+                                "..cli.service..", "..cli.config..", "..cli.setup..", "..cli.training..")
                         .should(haveAccess(
                                 "use the manager outside its API",
                                 access ->
