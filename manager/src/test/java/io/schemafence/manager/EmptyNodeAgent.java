@@ -1,5 +1,6 @@
 package io.schemafence.manager;
 
+import io.schemafence.protocol.plugin.ClusterMember;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
@@ -36,13 +37,15 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
     private final CaptureSchemaResponse metadata;
     private final Supplier<IndexedSchema> schema;
     private final ByteString hostId;
+    private final String address;
     private final ObjectStore store;
 
-    EmptyNodeAgent(CaptureSchemaResponse metadata, ByteString hostId, ObjectStore store) {
+    EmptyNodeAgent(CaptureSchemaResponse metadata, ClusterMember member, ObjectStore store) {
         this.metadata = metadata;
         schema = Suppliers.memoize(
                 () -> IndexedSchema.of(metadata.getSchemaDifference().getSchema()));
-        this.hostId = hostId;
+        hostId = member.getHostId();
+        address = member.getAddress();
         this.store = store;
     }
 
@@ -56,7 +59,7 @@ final class EmptyNodeAgent extends NodeBackupGrpc.NodeBackupImplBase {
                 .setAgentBackupProtocolVersion(BackupProtocol.VERSION)
                 .setPluginBackupProtocolVersion(BackupProtocol.VERSION)
                 .setHostId(hostId)
-                .setAddress(metadata.getMembers(0).getAddress())
+                .setAddress(address)
                 .setNodeFingerprint(hostId)
                 .setReady(true)
                 .setPluginProtocolVersion(RestoreProtocol.VERSION)

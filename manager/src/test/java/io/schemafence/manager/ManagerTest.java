@@ -158,7 +158,7 @@ class ManagerTest {
                     NettyServerBuilder.forAddress(new InetSocketAddress(ADDRESS, 0), agentTls.createServerCredentials())
                             .executor(agentExecutor)
                             .addService(new EmptyNodeAgent(
-                                    metadata, member.getHostId(), storeByAgentIndex.apply(servers.size())))
+                                    metadata, member, storeByAgentIndex.apply(servers.size())))
                             .addService(new EmptyNodeAgent.SchemaService())
                             .build()
                             .start());
