@@ -1,56 +1,57 @@
 package io.schemafence.manager;
 
-import io.schemafence.manager.cluster.AgentClient;
-import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
-import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
-import java.util.ArrayDeque;
-import io.schemafence.protocol.agent.AuditRequest;
-import io.schemafence.protocol.agent.AuditResponse;
-import io.schemafence.protocol.agent.AwaitProgressRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.grpc.stub.StreamObserver;
 import io.schemafence.manager.backup.BackupDependencies;
 import io.schemafence.manager.backup.BackupLifecycle;
 import io.schemafence.manager.backup.BackupProgress;
 import io.schemafence.manager.backup.BackupRequest;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.backup.BackupStart;
-import java.util.function.BiConsumer;
-import io.schemafence.protocol.plugin.CaptureSchemaRequest;
-import io.schemafence.protocol.plugin.CaptureSchemaResponse;
-import io.schemafence.repository.catalog.Catalog;
-import java.time.Clock;
+import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
-import io.schemafence.protocol.log.ConfigureLogRequest;
-import io.schemafence.protocol.log.ConfigureLogResponse;
-import io.schemafence.repository.catalog.Coverage;
-import java.time.Duration;
+import io.schemafence.manager.eventloop.TaskQueue;
+import io.schemafence.protocol.agent.AuditRequest;
+import io.schemafence.protocol.agent.AuditResponse;
+import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.FinishAttemptResponse;
-import io.schemafence.protocol.plugin.FinishTransactionsRequest;
-import io.schemafence.protocol.plugin.FinishTransactionsResponse;
-import java.util.HashMap;
-import io.schemafence.protocol.id.HostId;
-import java.util.List;
-import java.util.Map;
-import io.schemafence.store.MemoryObjectStore;
-import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.protocol.plugin.NodeStateRequest;
-import io.schemafence.store.ObjectStore;
-import java.util.Queue;
-import io.schemafence.protocol.plugin.ReadRolesRequest;
-import io.schemafence.protocol.plugin.ReadRolesResponse;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
-import io.grpc.stub.StreamObserver;
-import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.manager.eventloop.TaskQueue;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import io.schemafence.protocol.agent.UploadProgress;
+import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.log.ConfigureLogRequest;
+import io.schemafence.protocol.log.ConfigureLogResponse;
+import io.schemafence.protocol.plugin.CaptureSchemaRequest;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.FinishTransactionsRequest;
+import io.schemafence.protocol.plugin.FinishTransactionsResponse;
+import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.ReadRolesRequest;
+import io.schemafence.protocol.plugin.ReadRolesResponse;
+import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.Coverage;
+import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.ObjectStore;
 import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 
 /**
  * Bounds how the manager's work for an unchanged backup grows, by the bytes that it allocates. Everything runs on one
@@ -72,10 +73,10 @@ class BackupCostTest {
     /** Returns the bytes that the last backup allocates. */
     private static long measureBackup(int nodeCount, int tableCount) throws InterruptedException {
         ObjectStore store = new MemoryObjectStore();
-        CaptureSchemaResponse.Builder metadata =
-                GeneratedRing.generateMetadata("", nodeCount, tableCount).toBuilder();
+        CaptureSchemaResponse.Builder metadata = GeneratedRing.generateMetadata("", nodeCount, tableCount).toBuilder();
         metadata.getMembersBuilderList()
-                .forEach(member -> member.setAddress(HostId.fromBytes(member.getHostId()).toString()));
+                .forEach(member ->
+                        member.setAddress(HostId.fromBytes(member.getHostId()).toString()));
         DirectAgents agents = new DirectAgents(metadata.build(), store);
         Cluster cluster = new Cluster(List.of(metadata.getMembers(0).getAddress()), agents, UnbatchedQueue::new);
         Catalog catalog = new Catalog(store, Clock.systemUTC(), task -> {});
@@ -129,7 +130,8 @@ class BackupCostTest {
 
         DirectAgents(CaptureSchemaResponse metadata, ObjectStore store) {
             metadata.getMembersList()
-                    .forEach(member -> agentsByAddress.put(member.getAddress(), new EmptyNodeAgent(metadata, member, store)));
+                    .forEach(member ->
+                            agentsByAddress.put(member.getAddress(), new EmptyNodeAgent(metadata, member, store)));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.schemafence.manager;
 
-import io.schemafence.protocol.plugin.ClusterMember;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
@@ -22,6 +21,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;

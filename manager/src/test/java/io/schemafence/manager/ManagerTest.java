@@ -157,8 +157,7 @@ class ManagerTest {
             servers.add(
                     NettyServerBuilder.forAddress(new InetSocketAddress(ADDRESS, 0), agentTls.createServerCredentials())
                             .executor(agentExecutor)
-                            .addService(new EmptyNodeAgent(
-                                    metadata, member, storeByAgentIndex.apply(servers.size())))
+                            .addService(new EmptyNodeAgent(metadata, member, storeByAgentIndex.apply(servers.size())))
                             .addService(new EmptyNodeAgent.SchemaService())
                             .build()
                             .start());

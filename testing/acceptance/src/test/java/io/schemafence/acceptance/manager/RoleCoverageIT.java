@@ -106,7 +106,10 @@ class RoleCoverageIT {
         String managerLog = cluster.getManager(1).readLog();
         cluster.getNode(3).resume();
 
-        assertThat(managerLog).contains("Backup " + id + " lacks some roles");
+        assertThat(managerLog.lines().filter(line -> line.contains("Backup " + id + " lacks some roles")))
+                .singleElement()
+                .asString()
+                .doesNotContain("no answer within");
         assertThat(cluster.runCli("show", id).stdout()).containsPattern("Roles +incomplete");
     }
 

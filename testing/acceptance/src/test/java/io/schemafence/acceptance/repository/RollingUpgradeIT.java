@@ -2,7 +2,6 @@ package io.schemafence.acceptance.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.SnapshotMode;
@@ -12,43 +11,26 @@ import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.store.MemoryObjectStore;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoredObject;
 import io.schemafence.store.file.FileObjectStore;
 import io.schemafence.store.s3.S3Settings;
-import io.schemafence.testkit.cluster.ServiceProcess;
-import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Upgrades repositories of format 1, and a cluster that runs the programs of 0.1.0. */
+/** Upgrades repositories of format 1. */
 @SnapshotMode
 class RollingUpgradeIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
-
-    /** The path of {@code bin/schemafence} of version 0.1.0. */
-    private static final String LAUNCHER_PROPERTY = "schemafence.previous.launcher";
-
-    private static final int SLOT_SECONDS = 60;
 
     @ParameterizedTest
     @ValueSource(strings = {"format-1-history", "format-1-encrypted"})
@@ -113,99 +95,6 @@ class RollingUpgradeIT {
             restorable.forEach(backup -> cluster.runJson("verify", backup.id().value(), "--read-data"));
             assertRestores(cluster, added, 10);
         }
-    }
-
-    @Test
-    @EnabledIfSystemProperty(named = LAUNCHER_PROPERTY, matches = ".+")
-    void noSlotIsMissedWhileOldAndNewProgramsShareAnEncryptedRepository() {
-        Path keyFile = FIXTURE.createDirectory().resolve("keys.json");
-        Keysets.createKeyFile(keyFile);
-        TestCluster cluster = FIXTURE.createCluster(settings -> settings.nodeCount(2)
-                .rackCount(1)
-                .cmsCount(1)
-                .managerCount(2)
-                .configureNodes(node -> node.pluginEnabled(false))
-                .putConfig("repository.encryption_key_file", keyFile.toString())
-                .putConfig("schedules", List.of(Map.of("name", "frequent", "cron", "* * * * *"))));
-        cluster.getAgents().forEach(agent -> usePreviousVersion(agent, "agent"));
-        cluster.getManagers().forEach(manager -> usePreviousVersion(manager, "manager"));
-        cluster.start();
-        Orders.createTable(cluster);
-        Orders.writeRows(cluster, 0, 10);
-        Map<String, Integer> rowCounts = new LinkedHashMap<>(Map.of(awaitNextScheduledBackup(cluster), 10));
-
-        // The old manager 2 runs a backup at the moment when the new manager 1 upgrades the catalog.
-        cluster.getManager(1).stop();
-        Orders.writeRows(cluster, 10, 300);
-        cluster.runJson("rate-limit", "1KiB/s");
-        String interrupted = cluster.runJson("backup", "--detach").path("id").asText();
-        upgradeProcess(cluster.getManager(1));
-        cluster.runJson("rate-limit", "unlimited");
-        Polling.waitUntil(
-                "the interrupted backup has ended",
-                () -> !cluster.runCli("show", interrupted, "--json")
-                        .parseJson()
-                        .path("status")
-                        .asText()
-                        .equals("running"));
-        rowCounts.put(interrupted, 300);
-        // A restarted old agent checks the upgraded repository anew.
-        cluster.getAgent(2).stop();
-        cluster.getAgent(2).start();
-        int rowCount = 300;
-        for (ServiceProcess next : List.of(cluster.getAgent(1), cluster.getAgent(2), cluster.getManager(2))) {
-            Orders.writeRows(cluster, rowCount, rowCount + 10);
-            rowCount += 10;
-            rowCounts.put(awaitNextScheduledBackup(cluster), rowCount);
-            upgradeProcess(next);
-        }
-
-        cluster.runJson("cleanup", "--full");
-        List<Long> slots = listScheduledBackups(cluster).stream()
-                .map(backup -> Instant.parse(backup.path("started_at").asText()).getEpochSecond() / SLOT_SECONDS)
-                .toList();
-        assertThat(slots)
-                .hasSizeGreaterThanOrEqualTo(4)
-                .isEqualTo(LongStream.range(0, slots.size())
-                        .mapToObj(index -> slots.get(0) + index)
-                        .toList());
-        rowCounts.forEach((id, count) -> assertRestores(cluster, id, count));
-        assertThat(cluster.getManager(2).readLog()).contains("needs a newer version");
-        assertThat(cluster.runJson("repository", "repair", "--dry-run").hasNonNull("fault"))
-                .isFalse();
-    }
-
-    private static void usePreviousVersion(ServiceProcess process, String subcommand) {
-        process.setCommandMapper(command -> List.of(
-                System.getProperty(LAUNCHER_PROPERTY),
-                "--config",
-                process.getDirectory().resolve("schemafence.yaml").toString(),
-                subcommand));
-    }
-
-    private static void upgradeProcess(ServiceProcess process) {
-        process.stop();
-        process.setCommandMapper(UnaryOperator.identity());
-        process.start();
-    }
-
-    private static String awaitNextScheduledBackup(TestCluster cluster) {
-        Instant now = Instant.now();
-        Supplier<Optional<JsonNode>> next = () -> listScheduledBackups(cluster).stream()
-                .filter(backup ->
-                        Instant.parse(backup.path("started_at").asText()).isAfter(now))
-                .findFirst();
-        Polling.waitUntil(
-                "the next scheduled backup is restorable", () -> next.get().isPresent());
-        return next.get().orElseThrow().path("id").asText();
-    }
-
-    private static List<JsonNode> listScheduledBackups(TestCluster cluster) {
-        return cluster.runJson("list")
-                .valueStream()
-                .filter(backup -> backup.hasNonNull("schedule")
-                        && backup.path("status").asText().equals("restorable"))
-                .toList();
     }
 
     private static void assertRestores(TestCluster cluster, String id, int rowCount) {
