@@ -31,9 +31,9 @@ class ShuffleRestoreIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final int REPLICATION_FACTOR = 3;
-    private static final int LARGE_ROW_COUNT = 1200;
+    private static final int LARGE_ROW_COUNT = 1600;
     private static final int SMALL_TABLE_COUNT = 6;
-    private static final int SMALL_ROW_COUNT = 20;
+    private static final int SMALL_ROW_COUNT = 5;
     private static final int VALUE_BYTES = 10_000;
 
     /** The incompressible values on all saved nodes. */
