@@ -11,6 +11,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.protocol.agent.PeerFragmentsGrpc;
 import io.schemafence.protocol.tls.MutualTls;
 import java.io.Closeable;
@@ -24,13 +25,20 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The connections from this agent to the peer ports of others. Thread-safe. */
 public final class PeerChannels implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerChannels.class);
+
     /** A listing takes about 40 bytes for each MiB of a batch. */
     private static final int MAX_ANSWER_BYTES = 64 << 20;
 
-    private static final Duration PING_TIMEOUT = Duration.ofSeconds(10);
+    /** The first can meet a connection that broke unnoticed. A false result would make every node read the repository. */
+    private static final int PING_COUNT = 3;
+
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     private final ChannelCredentials credentials;
@@ -42,16 +50,9 @@ public final class PeerChannels implements Closeable {
 
     /** Returns those of {@code endpoints} at which no agent of this cluster answers. */
     public List<String> findUnreachablePeers(List<String> endpoints) throws InterruptedException {
-        Map<String, Future<Empty>> pings = Maps.toMap(
-                endpoints,
-                endpoint -> startCall(endpoint, PING_TIMEOUT, stub -> stub.pingPeer(Empty.getDefaultInstance())));
-        List<String> unreachable = new ArrayList<>();
-        for (Map.Entry<String, Future<Empty>> ping : pings.entrySet()) {
-            try {
-                ping.getValue().get();
-            } catch (ExecutionException e) {
-                unreachable.add(ping.getKey());
-            }
+        List<String> unreachable = endpoints;
+        for (int attempt = 0; attempt < PING_COUNT; attempt++) {
+            unreachable = pingPeers(unreachable);
         }
         return unreachable;
     }
@@ -79,6 +80,22 @@ public final class PeerChannels implements Closeable {
     @Override
     public void close() {
         channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+
+    private List<String> pingPeers(List<String> endpoints) throws InterruptedException {
+        Map<String, Future<Empty>> pings = Maps.toMap(
+                endpoints,
+                endpoint -> startCall(endpoint, PING_TIMEOUT, stub -> stub.pingPeer(Empty.getDefaultInstance())));
+        List<String> unreachable = new ArrayList<>();
+        for (Map.Entry<String, Future<Empty>> ping : pings.entrySet()) {
+            try {
+                ping.getValue().get();
+            } catch (ExecutionException e) {
+                LOG.info("The agent at {} does not answer: {}", ping.getKey(), CallErrors.describeFailure(e));
+                unreachable.add(ping.getKey());
+            }
+        }
+        return unreachable;
     }
 
     private ManagedChannel createChannel(String endpoint) {

@@ -2,6 +2,7 @@ package io.schemafence.agent.restore.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
@@ -108,7 +109,9 @@ public final class PeerReader implements AutoCloseable {
                                 "{} waits for the agent at {}: {}",
                                 shared.restoreId(),
                                 reader.endpoint(),
-                                e.getMessage());
+                                Splitter.on('\n')
+                                        .splitToList(CallErrors.describeFailure(e))
+                                        .get(0));
                     }
                 }
             }

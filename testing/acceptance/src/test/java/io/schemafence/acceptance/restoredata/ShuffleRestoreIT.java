@@ -10,7 +10,6 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.fault.Fault;
 import io.schemafence.testkit.fault.FaultInjector;
 import io.schemafence.testkit.fault.TcpProxy;
-import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.s3.S3Server;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,8 +95,10 @@ class ShuffleRestoreIT {
         // A reader sends less than this of the small tables.
         proxies.forEach(proxy -> proxy.blockAfterDownload(SAVED_BYTES / 4));
         String restoreId = Restores.startRestore(target, backupId, "--rename", "saved=" + keyspace);
-        Polling.waitUntil(
-                "a reader is sending the large table", () -> proxies.stream().anyMatch(TcpProxy::isBlocked));
+        Restores.awaitRestore(target, restoreId, "has a reader that is sending the large table", restore -> {
+            assertThat(restore.get("status").asText()).as(restore.toString()).isEqualTo("running");
+            return proxies.stream().anyMatch(TcpProxy::isBlocked);
+        });
         int number = 1 + Iterables.indexOf(proxies, TcpProxy::isBlocked);
         Runnable recovery = injector.injectFault(new Fault(kind, number));
         try {
