@@ -21,7 +21,6 @@ final class BaseRefresher {
     private final Map<RefreshKind, RefreshDeadlines> deadlines =
             Maps.toMap(EnumSet.allOf(RefreshKind.class), kind -> new RefreshDeadlines());
     private ConfigureLogRequest configuration = ConfigureLogRequest.getDefaultInstance();
-    private String logIdWithBases = "";
     private int suspensionCount;
     private long uploadedBytes;
 
@@ -86,15 +85,6 @@ final class BaseRefresher {
                         .distinct()
                         .count()
                 : 0;
-    }
-
-    /** Notes that each eligible table has had a snapshot in the log {@code logId}. */
-    synchronized void recordFirstBases(String logId) {
-        logIdWithBases = logId;
-    }
-
-    synchronized boolean isStoringFirstBases(String logId) {
-        return isEnabled() && !logId.equals(logIdWithBases);
     }
 
     /** Returns empty if the refresh is not permitted or is cancelled. See {@link Refresh} for {@code previous}. */

@@ -117,15 +117,6 @@ public final class ContinuousBackup {
         return new RefreshTask(kind, context, refresher)::refreshTables;
     }
 
-    /** Returns whether a cut would be slow because of a gap that background work will close. It makes no call. */
-    public boolean isCatchingUp() {
-        return !refresher.getConfiguration().getSessionId().isEmpty()
-                && !context.log().isRefused()
-                && (context.log().isBehind()
-                        || refresher.isStoringFirstBases(
-                                context.log().getStatus().getLogId()));
-    }
-
     /** Applies {@code request}, unless its catalog position is negative or a later request has arrived. */
     public synchronized void applyConfiguration(ConfigureLogRequest request) {
         ConfigureLogRequest current = refresher.getConfiguration();

@@ -83,19 +83,13 @@ final class RefreshTask {
         List<TableId> batch = batches.selectBatch(readyIds);
         Duration timeout = deadlines.computeBatchTimeout(
                 batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
-        try {
-            if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
-                return survey.computePollInterval(kind);
-            }
-            deadlines.recordStoredTables(batch);
-            backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
-            readyIds.removeAll(Set.copyOf(batch));
-            return readyIds.isEmpty() ? survey.computePollInterval(kind) : Duration.ZERO;
-        } finally {
-            if (kind == RefreshKind.MISSING_BASES && batches.areAllFailing(readyIds)) {
-                refresher.recordFirstBases(survey.state().logId());
-            }
+        if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
+            return survey.computePollInterval(kind);
         }
+        deadlines.recordStoredTables(batch);
+        backoff.recordRenewals(batch, context.ticker().read(), RefreshPolicy.computeMaxBackoff(maxAge));
+        readyIds.removeAll(Set.copyOf(batch));
+        return readyIds.isEmpty() ? survey.computePollInterval(kind) : Duration.ZERO;
     }
 
     private Duration storeAddedSstables(List<TableId> tableIds, Duration timeout) throws InterruptedException {

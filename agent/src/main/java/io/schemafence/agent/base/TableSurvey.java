@@ -1,5 +1,6 @@
 package io.schemafence.agent.base;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -49,8 +50,8 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
     }
 
     /** Costs a step for each base. */
-    Map<TableId, TableBase> listValidBases() {
-        return Map.copyOf(selectValidBases().listBases());
+    private Map<TableId, TableBase> listValidBases() {
+        return ImmutableMap.copyOf(selectValidBases().listBases().entrySet());
     }
 
     private SavedState selectValidBases() {
@@ -84,9 +85,10 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
         return bases.entrySet().stream()
                 .filter(base -> fragmentedIds.contains(base.getKey())
                         || RefreshPolicy.isOld(base.getKey(), base.getValue(), getNanos(), maxAge)
-                        || RefreshPolicy.isLogLarge(
-                                logBytes.getOrDefault(base.getKey(), 0L),
-                                state.getTable(base.getKey()).getSize()))
+                        || (logBytes.containsKey(base.getKey())
+                                && RefreshPolicy.isLogLarge(
+                                        logBytes.get(base.getKey()),
+                                        state.getTable(base.getKey()).getSize())))
                 .sorted(Comparator.comparingLong(base -> base.getValue().getReplayFrom()))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -183,7 +183,6 @@ class ContinuousBackupTest {
     @Test
     void runsAreRetainedForABaseThatIsBeingStored() throws Exception {
         fixture.log.startNewLog();
-        assertThat(fixture.agent.isCatchingUp()).isTrue();
         node.afterSnapshot.set(() -> {
             node.first.writeRow();
             fixture.log.storeRun();
@@ -192,7 +191,6 @@ class ContinuousBackupTest {
 
         fixture.refreshAfter(SHORT_INTERVAL);
 
-        assertThat(fixture.agent.isCatchingUp()).isFalse();
         assertNextBackupUsesBothBases();
     }
 
@@ -203,18 +201,7 @@ class ContinuousBackupTest {
 
         fixture.refreshAfter(SHORT_INTERVAL);
 
-        assertThat(fixture.agent.isCatchingUp()).isFalse();
         assertNextBackupUsesBothBases();
-    }
-
-    @Test
-    void nodeThatCanKeepNoLogIsNotCatchingUp() {
-        fixture.log.startNewLog();
-        assertThat(fixture.agent.isCatchingUp()).isTrue();
-
-        fixture.log.refused = true;
-
-        assertThat(fixture.agent.isCatchingUp()).isFalse();
     }
 
     @Test
@@ -267,7 +254,6 @@ class ContinuousBackupTest {
 
         assertThat(failures.get(3)).hasMessageContaining("cannot snapshot table");
         assertThat(fixture.configureAgent().getStatus().getBaseCount()).isOne();
-        assertThat(fixture.agent.isCatchingUp()).isFalse();
         node.failingTables.clear();
         assertThatCode(task::runOnce).doesNotThrowAnyException();
         assertNextBackupUsesBothBases();

@@ -61,7 +61,8 @@ final class SlotScan {
             if (evidence == null || !selectSlot(slot)) {
                 continue;
             }
-            if (!alteredIds.contains(slot.getTable().id) && planner.confirmsEvidence(slot.getTable(), evidence)) {
+            if ((alteredIds.isEmpty() || !alteredIds.contains(slot.getTable().id))
+                    && planner.confirmsEvidence(slot.getTable(), evidence)) {
                 unchangedCount++;
             } else {
                 Optional<Generation> generation =
