@@ -3,11 +3,8 @@ package io.schemafence.plugin.ddl;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.schema.SchemaChange;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.apache.cassandra.exceptions.ExceptionCode;
-import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.Keyspaces;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.schema.SchemaTransformation;
@@ -15,22 +12,19 @@ import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.Epoch;
-import org.apache.cassandra.tcm.Retry;
 import org.apache.cassandra.tcm.Transformation;
 import org.apache.cassandra.tcm.transformations.AlterSchema;
-import org.apache.cassandra.tcm.transformations.ForceSnapshot;
 
 /**
  * Commits many schema changes as one log entry that holds the whole cluster metadata.
  *
  * <p>This cannot revert a concurrent change. The new metadata is derived from that of epoch {@code n} and carries epoch
- * {@code n + 1}. Cassandra appends an entry at the epoch that its result carries, with a Paxos {@code INSERT IF NOT
+ * {@code n + 1}. {@link BulkEntryCommit} appends the entry at that epoch, with a Paxos {@code INSERT IF NOT
  * EXISTS}. So the entry is either the direct successor of the metadata that it was derived from, or is not committed.
  * See journal/bulk-schema-creation.md.
  */
 final class BulkCommit {
     private static final int MAX_ATTEMPT_COUNT = 8;
-    private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(2);
 
     private final SerializationCheck serializationCheck = new SerializationCheck();
 
@@ -40,7 +34,8 @@ final class BulkCommit {
      *
      * @param restoredTableIds the only user tables that the cluster may have; if empty, nothing is committed
      */
-    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch, Set<ByteString> restoredTableIds) {
+    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch, Set<ByteString> restoredTableIds)
+            throws InterruptedException {
         if (restoredTableIds.isEmpty() || hasOtherUserTables(ClusterMetadata.current(), restoredTableIds)) {
             return false;
         }
@@ -54,7 +49,8 @@ final class BulkCommit {
     }
 
     private synchronized boolean commitDrafts(
-            List<SchemaDraft> allDrafts, Epoch agreedEpoch, Set<ByteString> restoredTableIds) {
+            List<SchemaDraft> allDrafts, Epoch agreedEpoch, Set<ByteString> restoredTableIds)
+            throws InterruptedException {
         List<SchemaDraft> drafts = allDrafts;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             ClusterMetadata base = ClusterMetadataService.instance().log().waitForHighestConsecutive();
@@ -78,7 +74,7 @@ final class BulkCommit {
                     || !isSafeAsSnapshot(base, result.success().metadata)) {
                 return false;
             }
-            if (commitSuccessor(result.success().metadata)) {
+            if (BulkEntryCommit.commitSuccessor(base, result.success().metadata)) {
                 return true;
             }
             // A smaller entry is built sooner, so it is more likely to fit between two concurrent changes.
@@ -96,7 +92,8 @@ final class BulkCommit {
 
     /** A lagging node skips the entries before a snapshot, which Accord and range movements must observe. */
     private boolean isSafeAsSnapshot(ClusterMetadata base, ClusterMetadata next) {
-        return !base.schema.hasAccordKeyspaces()
+        return base.isCMSMember()
+                && !base.schema.hasAccordKeyspaces()
                 && !next.schema.hasAccordKeyspaces()
                 && next.inProgressSequences.isEmpty()
                 && !ClusterMetadataService.instance().commitsPaused()
@@ -115,28 +112,6 @@ final class BulkCommit {
                     return view.metadata.epoch.isAfter(agreedEpoch)
                             && (baseTable == null || baseTable.epoch.isAfter(agreedEpoch));
                 });
-    }
-
-    private static boolean commitSuccessor(ClusterMetadata successor) {
-        Retry retry = Retry.untilElapsed(COMMIT_TIMEOUT.toNanos(), TCMMetrics.instance.commitRetries);
-        return ClusterMetadataService.instance()
-                .processor()
-                .commit(BulkEntryRecorder.generateEntryId(), new SuccessorSnapshot(successor), null, retry)
-                .isSuccess();
-    }
-
-    /** Gives up as soon as its epoch is taken; a plain snapshot would retry that epoch until the commit timeout. */
-    private static final class SuccessorSnapshot extends ForceSnapshot {
-        SuccessorSnapshot(ClusterMetadata successor) {
-            super(successor);
-        }
-
-        @Override
-        public Result execute(ClusterMetadata previous) {
-            return baseState.epoch.isDirectlyAfter(previous.epoch)
-                    ? super.execute(previous)
-                    : new Rejected(ExceptionCode.INVALID, "Another change was committed at " + baseState.epoch);
-        }
     }
 
     private record FixedSchema(Keyspaces keyspaces) implements SchemaTransformation {

@@ -1,5 +1,6 @@
 package io.schemafence.plugin.ddl;
 
+import io.schemafence.plugin.metadata.LogCatchUp;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.SchemaChange;
@@ -18,9 +19,12 @@ final class SchemaChanges {
     /** After this long a request starts no further change, so that the caller lets the other nodes catch up. */
     private static final Duration MAX_INDIVIDUAL_COMMIT_TIME = Duration.ofSeconds(1);
 
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
+
     private final BulkCommit bulkCommit = new BulkCommit();
 
     ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) throws InterruptedException {
+        LogCatchUp.awaitEpoch(request.getMinimumEpoch(), CATCH_UP_TIMEOUT);
         List<String> rejections =
                 request.getDryRun() ? validateChanges(request.getChangesList()) : commitChanges(request);
         return ApplySchemaChangesResponse.newBuilder()

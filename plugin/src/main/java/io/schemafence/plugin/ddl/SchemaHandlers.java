@@ -52,12 +52,7 @@ public final class SchemaHandlers {
         if (!ClusterMetadata.current().isCMSMember()) {
             return describeFillMarks(request, ClusterMetadata.current()).build();
         }
-        ClusterMetadata metadata = !request.getCatchUp()
-                ? ClusterMetadata.current()
-                : ClusterMetadataService.instance()
-                        .processor()
-                        .fetchLogAndWait(
-                                null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
+        ClusterMetadata metadata = request.getCatchUp() ? fetchNewestMetadata() : ClusterMetadata.current();
         SchemaDescription.Builder description = describeFillMarks(request, metadata)
                 .setCmsMember(true)
                 .setUserTableCount(metadata.schema.getKeyspaces().stream()
@@ -76,6 +71,17 @@ public final class SchemaHandlers {
                         .setRack(member.getRack())
                         .addAllTokens(member.getTokensList()));
         return description.build();
+    }
+
+    /** Cassandra's fetch also deserializes the entry that the node has applied last. */
+    private static ClusterMetadata fetchNewestMetadata() {
+        ClusterMetadataService service = ClusterMetadataService.instance();
+        ClusterMetadata metadata = service.log().waitForHighestConsecutive();
+        return StoredEntries.isNewest(metadata.epoch)
+                ? metadata
+                : service.processor()
+                        .fetchLogAndWait(
+                                null, Retry.untilElapsed(CATCH_UP_TIMEOUT_NANOS, TCMMetrics.instance.fetchLogRetries));
     }
 
     private static SchemaDescription.Builder describeFillMarks(

@@ -15,9 +15,9 @@ import java.util.stream.Collectors;
 /** Selects and groups the tables of a restore plan. */
 public final class TablePlans {
     private static final int MIN_BATCH_SIZE = 125;
-    private static final int MAX_BATCH_SIZE = 2_000;
+    private static final int MAX_BATCH_SIZE = 2_500;
     private static final int LARGEST_BATCH_SIZE = 10_000;
-    private static final int PREFERRED_BATCH_COUNT = 8;
+    private static final int PREFERRED_BATCH_COUNT = 4;
     private static final Set<String> ACCORD_READ_MODES = Set.of("full", "test_interop_read");
 
     private TablePlans() {}
@@ -30,11 +30,16 @@ public final class TablePlans {
     }
 
     /**
-     * Returns the groups whose schema is committed together. Several batches let the import, and the other nodes'
-     * table creation, overlap that of the committing node; each batch sends the whole schema to every node.
+     * Returns the groups whose schema is committed together. Several batches let the parsing of statements and the import
+     * overlap the creation of tables; each batch sends the whole schema to every node.
      */
     public static List<List<TablePlan>> splitIntoBatches(List<TablePlan> tables) {
-        return splitAtKeyspaces(tables, Math.max(MIN_BATCH_SIZE, tables.size() / PREFERRED_BATCH_COUNT));
+        return splitIntoBatches(tables, PREFERRED_BATCH_COUNT);
+    }
+
+    /** Returns about {@code batchCount} groups, unless they would be too small or too large. */
+    public static List<List<TablePlan>> splitIntoBatches(List<TablePlan> tables, int batchCount) {
+        return splitAtKeyspaces(tables, Math.max(MIN_BATCH_SIZE, tables.size() / batchCount));
     }
 
     /**

@@ -68,6 +68,9 @@ public final class SchemaClient {
     /** An epoch that every member has applied, also those that are down now. */
     private long agreedEpoch;
 
+    /** The newest epoch of which the coordinator has described the schema. */
+    private long describedEpoch;
+
     private long changeCount;
 
     public SchemaClient(TargetNodes nodes) {
@@ -114,6 +117,27 @@ public final class SchemaClient {
     /** Returns the reasons for which the target would reject {@code changes}. */
     public CompletableFuture<List<String>> validateChanges(List<SchemaChange> changes) {
         return nodes.retryCall(() -> applyChanges(changes, true));
+    }
+
+    /**
+     * Like {@link #validateChanges}, on the CMS member with {@code memberIndex} modulo their number, since any of them can become
+     * the coordinator. The coordinator repeats a call that fails.
+     */
+    CompletableFuture<List<String>> validateOnMember(List<SchemaChange> changes, int memberIndex) {
+        List<HostId> members = List.copyOf(nodes.getAvailableCmsMembers());
+        if (changes.isEmpty() || members.size() < 2) {
+            return validateChanges(changes);
+        }
+        ApplySchemaChangesRequest request = ApplySchemaChangesRequest.newBuilder()
+                .addAllChanges(changes)
+                .setDryRun(true)
+                .setMinimumEpoch(describedEpoch)
+                .build();
+        return nodes.callNode(
+                        members.get(memberIndex % members.size()),
+                        endpoint -> agents.applySchemaChanges(endpoint, request))
+                .<List<String>>thenApply(ApplySchemaChangesResponse::getRejectionsList)
+                .exceptionallyCompose(failure -> validateChanges(changes));
     }
 
     /** Commits the changes that {@code step} derives from the schema until it derives none, and returns that epoch. */
@@ -249,6 +273,7 @@ public final class SchemaClient {
                 }));
         HostId called = coordinator;
         return call.thenApply(description -> {
+            describedEpoch = Math.max(describedEpoch, description.getSchema().getEpoch());
             coordinatorCaughtUp |= Objects.equals(called, coordinator);
             return description;
         });

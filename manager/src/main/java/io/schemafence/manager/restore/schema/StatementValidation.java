@@ -6,15 +6,18 @@ import io.schemafence.manager.restore.plan.InitialPlan;
 import io.schemafence.manager.restore.plan.SchemaSteps;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.protocol.format.RestorePlan;
+import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.schema.SchemaChange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Lets Cassandra itself find what it would reject: disabled features, missing classes, names that are taken. */
 public final class StatementValidation {
-    private static final int CONCURRENT_BATCH_COUNT = 3;
+    /** Two for each of three CMS members. */
+    private static final int CONCURRENT_BATCH_COUNT = 6;
 
     private StatementValidation() {}
 
@@ -32,8 +35,10 @@ public final class StatementValidation {
                         .ifPresent(keyspaceChanges::add));
         Set<String> rejections =
                 new LinkedHashSet<>(LoopFutures.awaitResult(loop, schema.validateChanges(keyspaceChanges)));
+        List<List<TablePlan>> batches = TablePlans.splitIntoBatches(plan.getTablesList(), CONCURRENT_BATCH_COUNT);
         LoopFutures.runForEach(
-                loop, TablePlans.splitIntoBatches(plan.getTablesList()), CONCURRENT_BATCH_COUNT, batch -> {
+                loop, IntStream.range(0, batches.size()).boxed().toList(), CONCURRENT_BATCH_COUNT, batchIndex -> {
+                    List<TablePlan> batch = batches.get(batchIndex);
                     Set<String> keyspaces = Set.copyOf(TablePlans.getKeyspaceNames(batch));
                     List<SchemaChange> changes = new ArrayList<>();
                     keyspaceChanges.stream()
@@ -44,7 +49,7 @@ public final class StatementValidation {
                                     reduced ->
                                             steps.completeTable(table, reduced).ifPresent(changes::add),
                                     () -> changes.addAll(steps.listAllChanges(table))));
-                    return schema.validateChanges(changes).thenApply(rejections::addAll);
+                    return schema.validateOnMember(changes, batchIndex).thenApply(rejections::addAll);
                 });
         return List.copyOf(rejections);
     }
