@@ -14,13 +14,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import org.apache.cassandra.io.util.BufferedDataOutputStreamPlus;
 import org.apache.cassandra.io.util.NIODataInputStream;
 import org.jspecify.annotations.Nullable;
@@ -30,27 +30,34 @@ import org.jspecify.annotations.Nullable;
  * once, and its files stay within 1.25 times the distinct updates plus {@code spareDiskBytes}. Not thread-safe.
  */
 final class LogSorter implements Closeable {
-    /** The heap that an update takes beyond its bytes. */
-    private static final int UPDATE_OVERHEAD_BYTES = 72;
-
     /** The buffers of a file that is being read. */
     private static final int READER_BYTES = 160 << 10;
 
     /** Sorting and compressing a buffer takes several times as long as filling one. */
     private static final int MAX_PENDING_SPILL_COUNT = 3;
 
+    private static final long MEMORY_UNIT_BYTES = 4 << 20;
+
+    /** The part of the heap that is left for the requests' own memory, rows and the young generation. */
+    private static final long RESERVED_HEAP_BYTES = 900L << 20;
+
     private static final Executor SPILL_THREADS = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("log-spill-%d")
             .setDaemon(true)
             .build());
 
+    /** In units of {@link #MEMORY_UNIT_BYTES}. With these, a sorter that has not spilled exceeds its own memory. */
+    private static final Semaphore SHARED_MEMORY = new Semaphore(
+            (int) (Math.max(0, Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / MEMORY_UNIT_BYTES));
+
     private final Path directory;
     private final long memoryBytes;
-    private final List<LogUpdate> buffer = new ArrayList<>();
     private final Deque<SortedFile> files = new ArrayDeque<>();
     private final Queue<ListenableFuture<?>> pendingSpills = new ArrayDeque<>();
     private final long spareDiskBytes;
-    private long bufferBytes;
+    private final boolean usesSharedMemory;
+    private UpdateBuffer buffer = new UpdateBuffer();
+    private int sharedUnitCount;
 
     /** The updates in the files and the buffer. Like the next sizes, it is uncompressed. */
     private long storedBytes;
@@ -61,20 +68,20 @@ final class LogSorter implements Closeable {
     private long currentInputBytes;
     private int currentInputIndex;
 
-    LogSorter(Path directory, long memoryBytes, long spareDiskBytes) {
+    LogSorter(Path directory, long memoryBytes, long spareDiskBytes, boolean usesSharedMemory) {
+        this.usesSharedMemory = usesSharedMemory;
         this.directory = directory;
         this.memoryBytes = memoryBytes;
         this.spareDiskBytes = spareDiskBytes;
     }
 
     void addUpdate(LogUpdate update) throws IOException {
-        buffer.add(update);
-        bufferBytes += UPDATE_OVERHEAD_BYTES + update.getSize();
+        buffer.addUpdate(update);
         storedBytes += update.getSize();
         currentInputBytes = update.getSize() + (update.getInputIndex() == currentInputIndex ? currentInputBytes : 0);
         currentInputIndex = update.getInputIndex();
         distinctBytes = Math.max(distinctBytes, currentInputBytes);
-        if (bufferBytes < memoryBytes / (1 + MAX_PENDING_SPILL_COUNT)) {
+        if (buffer.getMemoryBytes() < memoryBytes / (1 + MAX_PENDING_SPILL_COUNT) || tryKeepInMemory()) {
             return;
         }
         if (storedBytes > distinctBytes + distinctBytes / 4 + spareDiskBytes) {
@@ -82,8 +89,31 @@ final class LogSorter implements Closeable {
         } else {
             spillBuffer();
         }
-        buffer.clear();
-        bufferBytes = 0;
+        buffer = new UpdateBuffer();
+        if (files.size() == 1) {
+            // The first buffer can exceed its share of memoryBytes.
+            awaitSpills(0);
+            releaseSharedMemory();
+        }
+    }
+
+    /** Spilling takes a third of the time of a conversion, so the first buffer takes as much memory as is free. */
+    private boolean tryKeepInMemory() {
+        if (!files.isEmpty() || !usesSharedMemory) {
+            return false;
+        }
+        while (buffer.getMemoryBytes() > memoryBytes + sharedUnitCount * MEMORY_UNIT_BYTES) {
+            if (!SHARED_MEMORY.tryAcquire()) {
+                return false;
+            }
+            sharedUnitCount++;
+        }
+        return true;
+    }
+
+    private void releaseSharedMemory() {
+        SHARED_MEMORY.release(sharedUnitCount);
+        sharedUnitCount = 0;
     }
 
     /** Returns the distinct updates in order. The iterator throws {@link UncheckedIOException}. */
@@ -105,7 +135,8 @@ final class LogSorter implements Closeable {
     /** Deletes the files. */
     @Override
     public void close() throws IOException {
-        buffer.clear();
+        buffer = new UpdateBuffer();
+        releaseSharedMemory();
         // A spill is pending only after another failure, which the caller reports.
         var unused = Futures.getUnchecked(Futures.successfulAsList(pendingSpills));
         while (!files.isEmpty()) {
@@ -113,27 +144,14 @@ final class LogSorter implements Closeable {
         }
     }
 
-    /** Sorts by the tokens' upper halves as primitives, so that only updates with equal ones are compared as objects. */
-    private static PeekingIterator<LogUpdate> sortBuffer(List<LogUpdate> updates) {
-        long[] keys = new long[updates.size()];
-        Arrays.setAll(keys, index -> (updates.get(index).getToken() >> Integer.SIZE << Integer.SIZE) | index);
-        Arrays.sort(keys);
-        LogUpdate[] sorted = new LogUpdate[keys.length];
-        int groupStart = 0;
-        for (int index = 0; index < keys.length; index++) {
-            sorted[index] = updates.get((int) keys[index]);
-            if (index + 1 == keys.length || keys[index] >> Integer.SIZE != keys[index + 1] >> Integer.SIZE) {
-                Arrays.sort(sorted, groupStart, index + 1, LogUpdate.ORDER);
-                groupStart = index + 1;
-            }
-        }
-        return dropDuplicates(Iterators.forArray(sorted));
+    private static PeekingIterator<LogUpdate> sortBuffer(UpdateBuffer updates) {
+        return dropDuplicates(updates.sortUpdates());
     }
 
     private void spillBuffer() throws IOException {
         awaitSpills(MAX_PENDING_SPILL_COUNT - 1);
         SortedFile file = createFile();
-        List<LogUpdate> updates = List.copyOf(buffer);
+        UpdateBuffer updates = buffer;
         pendingSpills.add(Futures.submit(
                 () -> {
                     file.writeUpdates(sortBuffer(updates));

@@ -69,11 +69,11 @@ final class LogSource implements PartitionSource, Closeable {
     private PeekingIterator<LogUpdate> updates = Iterators.peekingIterator(Collections.emptyIterator());
 
     /** Creates an empty source whose temporary files are in {@code directory}. Duplicates may take {@code spareDiskBytes} there. */
-    LogSource(Path directory, TableLayout layout, long memoryBytes, long spareDiskBytes) {
+    LogSource(Path directory, TableLayout layout, long memoryBytes, long spareDiskBytes, boolean usesSharedMemory) {
         this.directory = directory;
         this.layout = layout;
         this.memoryBytes = memoryBytes;
-        sorter = new LogSorter(directory, memoryBytes, spareDiskBytes);
+        sorter = new LogSorter(directory, memoryBytes, spareDiskBytes, usesSharedMemory);
     }
 
     /**
@@ -198,6 +198,7 @@ final class LogSource implements PartitionSource, Closeable {
     /** Deletes the temporary files. */
     @Override
     public void close() throws IOException {
+        updates = Iterators.peekingIterator(Collections.emptyIterator());
         try (sorter) {
             deletePartitionFiles(partitionFiles.size());
         }

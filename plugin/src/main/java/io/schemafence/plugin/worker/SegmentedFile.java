@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4BlockInputStream;
 import net.jpountz.lz4.LZ4BlockOutputStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.cassandra.io.util.BufferedDataOutputStreamPlus;
 import org.apache.cassandra.io.util.NIODataInputStream;
 
@@ -25,6 +27,7 @@ final class SegmentedFile implements Closeable {
     private static final int SEGMENT_BYTES = 256 << 10;
 
     private static final int BUFFER_SIZE = 16 << 10;
+    private static final int BLOCK_BYTES = 64 << 10;
 
     private final Path directory;
     private final UUID id = UUID.randomUUID();
@@ -41,13 +44,22 @@ final class SegmentedFile implements Closeable {
     /** The caller closes the result before {@link #openInput}. */
     BufferedDataOutputStreamPlus openOutput() {
         return new BufferedDataOutputStreamPlus(
-                Channels.newChannel(new LZ4BlockOutputStream(new SegmentWriter())), BUFFER_SIZE);
+                Channels.newChannel(new LZ4BlockOutputStream(
+                        new SegmentWriter(),
+                        BLOCK_BYTES,
+                        LZ4Factory.fastestInstance().fastCompressor(),
+                        new CRC32C(),
+                        false)),
+                BUFFER_SIZE);
     }
 
     NIODataInputStream openInput() throws IOException {
         segmentInput = Files.newInputStream(getSegmentPath(0));
         return new NIODataInputStream(
-                Channels.newChannel(LZ4BlockInputStream.newBuilder().build(new SegmentReader())), BUFFER_SIZE);
+                Channels.newChannel(LZ4BlockInputStream.newBuilder()
+                        .withChecksum(new CRC32C())
+                        .build(new SegmentReader())),
+                BUFFER_SIZE);
     }
 
     /** Deletes the remaining segments. */

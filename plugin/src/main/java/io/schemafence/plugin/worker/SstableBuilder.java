@@ -34,7 +34,8 @@ final class SstableBuilder {
                         Path.of(request.getOutputDirectory()),
                         layout,
                         logMemoryBytes,
-                        request.getDisk().getSpareBytes())) {
+                        request.getDisk().getSpareBytes(),
+                        !request.getLimitMemory() && logMemoryBytes >= LogSource.MEMORY_BYTES)) {
             double[] readFractions = new double[request.getInputsCount()];
             for (int index = 0; index < readFractions.length; index++) {
                 if (request.getInputs(index).hasLog()) {

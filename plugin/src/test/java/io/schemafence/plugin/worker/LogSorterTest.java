@@ -50,7 +50,7 @@ class LogSorterTest {
         }
         expected.sort(LogUpdate.ORDER);
 
-        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0)) {
+        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0, false)) {
             for (int node = 0; node < nodeCount; node++) {
                 List<LogUpdate> log = new ArrayList<>();
                 for (int key = 0; key < UPDATE_COUNT; key++) {
@@ -83,7 +83,7 @@ class LogSorterTest {
     void overwritesOfOneCellNeedLessSpaceThanTheirLog() throws IOException {
         TableMetadata table = LogFixture.parseTable("(k int PRIMARY KEY, v blob)", Types.none());
         Random random = new Random(1);
-        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0)) {
+        try (LogSorter sorter = new LogSorter(directory, 8 << 20, 0, false)) {
             for (int timestamp = 1; timestamp <= UPDATE_COUNT; timestamp++) {
                 byte[] value = new byte[UPDATE_BYTES];
                 random.nextBytes(value);

@@ -61,8 +61,8 @@ public final class SavedFile {
         return pages.isEmpty() ? inlineExtents : Iterables.concat(Lists.transform(pages, this::readPage));
     }
 
-    /** Returns the extent that holds the byte at {@code offset}. */
-    public Piece findPiece(long offset) throws EOFException {
+    /** Returns the extent that holds the byte at {@code offset}, and then up to {@code maxCount - 1} of those that follow it. */
+    public List<Piece> findPieces(long offset, int maxCount) throws EOFException {
         long start = 0;
         List<Extent> extents = inlineExtents;
         if (!pages.isEmpty()) {
@@ -71,14 +71,18 @@ public final class SavedFile {
             start = pageOffsets[pageIndex];
             extents = readPage(pages.get(pageIndex));
         }
+        List<Piece> pieces = new ArrayList<>();
         for (Extent extent : extents) {
             Piece piece = new Piece(start, extent);
-            if (offset < piece.getEndOffset()) {
-                return piece;
+            if (offset < piece.getEndOffset() && pieces.size() < maxCount) {
+                pieces.add(piece);
             }
             start = piece.getEndOffset();
         }
-        throw new EOFException("Offset " + offset + " is past the end of " + name);
+        if (pieces.isEmpty()) {
+            throw new EOFException("Offset " + offset + " is past the end of " + name);
+        }
+        return pieces;
     }
 
     private List<Extent> readPage(long spoolOffset) {

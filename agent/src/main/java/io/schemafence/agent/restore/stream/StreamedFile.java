@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -24,6 +25,8 @@ public final class StreamedFile implements ServedFile, AutoCloseable {
         ALL
     }
 
+    private static final int MAX_FOUND_PIECE_COUNT = 32;
+
     private final TableExtents extents;
     private final SavedFile file;
     private final Retention retention;
@@ -32,9 +35,11 @@ public final class StreamedFile implements ServedFile, AutoCloseable {
     /** By their offsets in the file. */
     private final NavigableMap<Long, HeldExtent> held = new TreeMap<>();
 
+    /** The result of the last lookup, by offset. Each lookup parses hundreds of extents, and a log has thousands of small ones. */
+    private final NavigableMap<Long, SavedFile.Piece> foundPieces = new TreeMap<>();
+
     private long scanEnd;
     private long scanLength;
-    private SavedFile.@Nullable Piece lastFoundPiece;
     private boolean closed;
     private volatile @Nullable Throwable failure;
 
@@ -121,10 +126,14 @@ public final class StreamedFile implements ServedFile, AutoCloseable {
         if (candidate != null && offset < candidate.getValue().piece().getEndOffset()) {
             return candidate.getValue().piece();
         }
-        if (lastFoundPiece == null || lastFoundPiece.offset() != offset) {
-            lastFoundPiece = file.findPiece(offset);
+        Map.Entry<Long, SavedFile.Piece> found = foundPieces.floorEntry(offset);
+        if (found != null && offset < found.getValue().getEndOffset()) {
+            return found.getValue();
         }
-        return lastFoundPiece;
+        List<SavedFile.Piece> pieces = file.findPieces(offset, MAX_FOUND_PIECE_COUNT);
+        foundPieces.clear();
+        pieces.forEach(piece -> foundPieces.put(piece.offset(), piece));
+        return pieces.get(0);
     }
 
     private void releaseExtents(Map<Long, HeldExtent> released) {

@@ -33,6 +33,9 @@ public record WorkerCommand(String javaExecutable, List<String> classpath, List<
             "-XX:MetaspaceSize=128m",
             "-Djdk.nio.maxCachedBufferSize=262144");
 
+    /** With the default limits, compiling Cassandra's deeply nested merge takes 20 s of CPU. See journal/log-conversion.md. */
+    private static final List<String> COMPILER_FLAGS = List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000");
+
     private static final List<String> EXIT_FLAGS = List.of(
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+ErrorFileToStderr",
@@ -67,6 +70,7 @@ public record WorkerCommand(String javaExecutable, List<String> classpath, List<
         List<String> command = new ArrayList<>(List.of(javaExecutable));
         OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         command.addAll(MEMORY_FLAGS);
+        command.addAll(COMPILER_FLAGS);
         command.addAll(EXIT_FLAGS);
         // Cassandra's writer syncs a directory several times for each SSTable. The worker syncs each finished file
         // once.
