@@ -2,6 +2,7 @@ package io.schemafence.agent.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.peer.PeerException;
@@ -98,10 +99,14 @@ final class BatchReducer {
         try {
             damage = listings.findFailures(part);
             PlannedTable readable = part;
+            ImmutableRangeSet<Long> lost = stager.acceptLoss(part, damage);
             for (UnreadableReplicaException failure : damage) {
-                readable = stager.skipReplica(readable, failure);
+                if (!lost.enclosesAll(failure.getRanges())) {
+                    readable = stager.skipReplica(
+                            readable, failure.selectRanges(failure.getRanges().difference(lost)));
+                }
             }
-            tasks = planner.planTasks(readable, listings.listInputs(readable));
+            tasks = planner.planTasks(readable, listings.listInputs(readable, lost), lost);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

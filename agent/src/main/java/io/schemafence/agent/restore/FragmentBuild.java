@@ -78,8 +78,14 @@ final class FragmentBuild implements SstableDestination {
      *
      * @param options the fields of every request to the worker
      * @param directories the restore's directories for fragments, one in each data directory
+     * @param allowsIncomplete whether targets may use the other files of a damaged replica
      */
-    record Shared(RestoreServices services, BuildSstableRequest options, List<Path> directories, FragmentStore store) {}
+    record Shared(
+            RestoreServices services,
+            BuildSstableRequest options,
+            List<Path> directories,
+            FragmentStore store,
+            boolean allowsIncomplete) {}
 
     /** Prepares a build of the tokens in {@code ranges} that the saved node replicated. */
     FragmentBuild(Shared shared, Key key, ImmutableRangeSet<Long> ranges, LongAdder downloadedBytes) {
@@ -185,12 +191,17 @@ final class FragmentBuild implements SstableDestination {
         }
     }
 
-    /** Each target decides whether the other replicas suffice in its own ranges. */
+    @Override
+    public boolean tryOmitInput(PlannedTable table, UnreadableReplicaException failure) {
+        if (shared.allowsIncomplete()) {
+            recordDamage(table, failure);
+        }
+        return shared.allowsIncomplete();
+    }
+
     @Override
     public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
-        unreadableRanges
-                .computeIfAbsent(table.id(), unused -> new ConcurrentLinkedQueue<>())
-                .add(failure.toMessage());
+        recordDamage(table, failure);
         return table.skipReplica(failure.getHostId(), failure.getRanges(), table.sourceRanges());
     }
 
@@ -229,6 +240,13 @@ final class FragmentBuild implements SstableDestination {
         Objects.requireNonNullElse(resultsByTaskName.remove(table.id()), Map.<String, BuildResult>of())
                 .values()
                 .forEach(result -> locations.remove(result.getFragmentFile().getPath()));
+    }
+
+    /** Each target decides whether the other replicas suffice in its own ranges. */
+    private void recordDamage(PlannedTable table, UnreadableReplicaException failure) {
+        unreadableRanges
+                .computeIfAbsent(table.id(), unused -> new ConcurrentLinkedQueue<>())
+                .add(failure.toMessage());
     }
 
     /** Returns this build's directory on the disk with the most free space. */

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.agent.restore.TableTracker.Release;
 import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.SkippedReplicas;
 import io.schemafence.agent.restore.plan.TableBatch;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
@@ -69,7 +70,14 @@ final class RestoreJob implements Closeable {
         state = new TableTracker(
                 plan.tables().stream().map(PlannedTable::id).collect(Collectors.toSet()),
                 (table, release) -> executeStep(imports, () -> importTable(table, release)));
-        stager = new TableStager(restoreId, plan, area, state, isolation, services.reservations());
+        stager = new TableStager(
+                restoreId,
+                plan,
+                area,
+                state,
+                isolation,
+                services.reservations(),
+                new SkippedReplicas(plan.sources(), request.getAllowIncomplete()));
         BuildSstableRequest options = BuildSstableRequest.newBuilder()
                 .setSettings(plan.target().getSettings())
                 .setSync(true)

@@ -95,7 +95,8 @@ final class SourceReader implements FragmentSource, Closeable {
                         .setFragmentOutput(FragmentOutput.newBuilder().addAllCutTokens(request.getCutTokensList()))
                         .build(),
                 plan.getDirectories().getFragmentDirectories(restoreId),
-                new FragmentStore());
+                new FragmentStore(),
+                request.getAllowIncomplete());
         deleteDirectories();
         for (Path directory : shared.directories()) {
             Files.createDirectories(directory);

@@ -32,6 +32,11 @@ public interface SstableDestination {
      */
     PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure);
 
+    /** Returns whether the task runs again without the one file that is unreadable. Otherwise {@link #skipReplica} is called. */
+    default boolean tryOmitInput(PlannedTable table, UnreadableReplicaException failure) {
+        return false;
+    }
+
     /** Returns whether the other tables continue after this failure. The table is then never completed. */
     default boolean tryFailTable(PlannedTable table, TableRestoreException failure) {
         return false;

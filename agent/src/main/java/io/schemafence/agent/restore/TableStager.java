@@ -42,14 +42,15 @@ final class TableStager implements SstableDestination {
             StagingArea area,
             TableTracker tracker,
             FailureIsolation isolation,
-            DiskReservations reservations) {
+            DiskReservations reservations,
+            SkippedReplicas skippedReplicas) {
         this.restoreId = restoreId;
         this.plan = plan;
         this.area = area;
         this.tracker = tracker;
         this.isolation = isolation;
         this.reservations = reservations;
-        skippedReplicas = new SkippedReplicas(plan.sources());
+        this.skippedReplicas = skippedReplicas;
         plan.tables().forEach(table -> assignedRanges.put(table.id(), table.targetRanges()));
     }
 
@@ -102,6 +103,11 @@ final class TableStager implements SstableDestination {
         }
     }
 
+    /** See {@link SkippedReplicas#acceptLoss}. */
+    ImmutableRangeSet<Long> acceptLoss(PlannedTable table, List<UnreadableReplicaException> failures) {
+        return skippedReplicas.acceptLoss(table, failures);
+    }
+
     void completeBatch(int batchIndex) {
         tracker.markBatchStaged(batchIndex);
     }
@@ -114,6 +120,11 @@ final class TableStager implements SstableDestination {
         return earlier.isPresent()
                 ? earlier.get()
                 : buildResult(table, taskName, task.directoryIndex(), task.computeRequiredBytes(), factory);
+    }
+
+    @Override
+    public boolean tryOmitInput(PlannedTable table, UnreadableReplicaException failure) {
+        return !acceptLoss(table, List.of(failure)).isEmpty();
     }
 
     @Override

@@ -91,13 +91,28 @@ final class TaskSequence {
         synchronized (this) {
             retainedFiles.put(index, files);
         }
+        Optional<BuildTask> next = Optional.of(task);
+        while (next.isPresent()) {
+            next = runTask(next.get(), files);
+        }
+        finishTask(index);
+    }
+
+    /** Returns what must run in place of {@code task}, if anything. */
+    private Optional<BuildTask> runTask(BuildTask task, List<StreamedFile> files)
+            throws IOException, InterruptedException {
         try {
             addResult(destination.obtainSstables(
                     work.table(), task, directory -> runner.runTask(task, directory, files)));
         } catch (UnreadableReplicaException e) {
+            if (destination.tryOmitInput(work.table(), e)) {
+                files.forEach(StreamedFile::close);
+                files.clear();
+                return task.omitInput(e);
+            }
             skipReplica(e);
         }
-        finishTask(index);
+        return Optional.empty();
     }
 
     private synchronized void addResult(BuildResult result) {

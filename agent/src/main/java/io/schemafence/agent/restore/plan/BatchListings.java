@@ -55,12 +55,12 @@ public final class BatchListings {
     }
 
     /**
-     * Returns the fragments of {@code part}, which must skip the ranges of {@link #findFailures}.
+     * Returns the fragments of {@code part}, which must skip the ranges of {@link #findFailures}, except in {@code lost}.
      *
      * @throws IllegalStateException if a reader has not built all tokens that the part needs from its saved node
      * @throws UnbuildableTableException if a reader has given up on the table
      */
-    public List<FragmentInput> listInputs(PlannedTable part) {
+    public List<FragmentInput> listInputs(PlannedTable part, ImmutableRangeSet<Long> lost) {
         List<FragmentInput> inputs = new ArrayList<>();
         ByteString tableId = part.id().toBytes();
         for (HostId source : part.sourceRanges().keySet()) {
@@ -74,6 +74,10 @@ public final class BatchListings {
             }
             ImmutableRangeSet<Long> built =
                     requireNonNull(listings.get(source)).builtRanges().get(table.getBuiltRangesIndex());
+            for (UnreadableRanges unreadable : table.getUnreadableList()) {
+                built = built.union(
+                        TokenRanges.toRangeSet(unreadable.getRangesList()).intersection(lost));
+            }
             if (!cache.encloses(built, share)) {
                 throw new IllegalStateException("The reader of the saved node " + source + " has not built the tokens "
                         + Iterables.limit(share.difference(built).asRanges(), 3));

@@ -9,6 +9,7 @@ import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.plugin.DiskContents;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The work of one call of the worker, which yields SSTables in one data directory.
@@ -59,6 +60,16 @@ public record BuildTask(
         double outputBytes = Math.max(
                 (double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenSets.countTokens(logRanges)));
         return Math.round(outputBytes + Math.min(logBytes, outputBytes / 2 + (double) disk.getSpareBytes()));
+    }
+
+    /** Returns the task without the input that has caused {@code failure}, or empty if it has no other. */
+    public Optional<BuildTask> omitInput(UnreadableReplicaException failure) {
+        ReplicaEntry unreadable = failure.findEntry().orElseThrow();
+        return Optional.of(inputs.stream()
+                        .filter(input -> !input.source().equals(unreadable))
+                        .toList())
+                .filter(remaining -> !remaining.isEmpty())
+                .map(remaining -> new BuildTask(copy, remaining, expectedBytes, directoryIndex, disk));
     }
 
     /** Returns the merge of one input alone. */

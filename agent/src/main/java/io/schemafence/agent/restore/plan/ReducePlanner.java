@@ -36,7 +36,8 @@ public final class ReducePlanner {
         return hasher.hash().toString();
     }
 
-    public List<ReduceTask> planTasks(PlannedTable part, List<FragmentInput> inputs) {
+    /** Plans the tasks. {@code lost} has the tokens in which {@code inputs} lack the rows of unreadable files. */
+    public List<ReduceTask> planTasks(PlannedTable part, List<FragmentInput> inputs, ImmutableRangeSet<Long> lost) {
         Optional<FragmentInput> dictionary = inputs.stream()
                 .filter(FragmentInput::isDictionary)
                 .max(Comparator.comparingLong(input -> input.series().getDictionaryId()));
@@ -57,7 +58,7 @@ public final class ReducePlanner {
                 List<FragmentInput> selected = slice.equals(ranges) ? onDisk : selectInputs(onDisk, slice);
                 if (!selected.isEmpty()) {
                     tasks.add(new ReduceTask(
-                            computeTaskName(part, disk, slice),
+                            computeTaskName(part, disk, slice, lost),
                             Stream.concat(selected.stream(), dictionary.stream())
                                     .toList(),
                             (long) (sumSavedBytes(selected) * bytesPerInputByte),
@@ -117,9 +118,11 @@ public final class ReducePlanner {
     }
 
     /** The fragments are left out, so that a result stays valid when a reader builds them again. */
-    private static String computeTaskName(PlannedTable part, TargetDisk disk, ImmutableRangeSet<Long> ranges) {
+    private static String computeTaskName(
+            PlannedTable part, TargetDisk disk, ImmutableRangeSet<Long> ranges, ImmutableRangeSet<Long> lost) {
         Hasher hasher = Hashing.sha256().newHasher().putInt(disk.directoryIndex());
         putRanges(hasher, ranges);
+        putRanges(hasher, lost);
         part.skippedRanges().forEach((source, skipped) -> {
             ImmutableRangeSet<Long> common = skipped.intersection(ranges);
             if (!common.isEmpty()) {

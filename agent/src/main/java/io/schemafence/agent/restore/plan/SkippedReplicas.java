@@ -25,50 +25,108 @@ public final class SkippedReplicas {
     private static final int MAX_REPORT_COUNT = 100;
 
     private final SourceNodes sources;
+    private final boolean allowsIncomplete;
     private final Map<List<Object>, SkippedReplica> replicas = new LinkedHashMap<>();
     private final Set<String> damagedKeys = new LinkedHashSet<>();
 
     public SkippedReplicas(SourceNodes sources) {
+        this(sources, false);
+    }
+
+    /** With {@code allowsIncomplete}, a table is staged from the readable files even where they lack rows. */
+    public SkippedReplicas(SourceNodes sources, boolean allowsIncomplete) {
         this.sources = sources;
+        this.allowsIncomplete = allowsIncomplete;
     }
 
     /**
      * Returns the table to stage from all other replicas.
      *
-     * @throws AgentException unless they still intersect every write quorum in the ranges of the failure
+     * @throws AgentException unless they still intersect every write quorum in the ranges of the failure, or rows may be missing
      */
     public synchronized PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
-        failure.findDamagedKey()
-                .filter(key -> damagedKeys.size() < MAX_REPORT_COUNT)
-                .ifPresent(damagedKeys::add);
-        PlannedTable remaining = table.skipReplica(
-                failure.getHostId(),
-                failure.getRanges(),
-                sources.findReplicas(table.sourceKeyspace(), table.targetRanges(), Optional.empty()));
-        ImmutableRangeSet<Long> uncovered =
-                findUncoveredRanges(remaining.skippedRanges(), nodes -> sources.findRangesAtRisk(table, nodes));
-        if (!uncovered.isEmpty()) {
+        recordDamage(failure);
+        PlannedTable remaining = skipRanges(table, failure);
+        ImmutableRangeSet<Long> uncovered = findUncoveredRanges(remaining);
+        if (!uncovered.isEmpty() && !allowsIncomplete) {
             throw new AgentException(
                     AgentException.Kind.REFUSED,
                     failure.getMessage() + ". Without it, too few saved replicas hold the tokens "
                             + Iterables.limit(uncovered.asRanges(), 3),
                     failure);
         }
-        LOG.warn("Restoring {} from its other replicas. {}", table.getQualifiedName(), failure.getMessage());
-        if (replicas.size() < MAX_REPORT_COUNT) {
-            replicas.putIfAbsent(
-                    List.of(table.id(), failure.getHostId()),
-                    SkippedReplica.newBuilder()
-                            .setSourceTableId(table.id().toBytes())
-                            .setSourceHostId(failure.getHostId().toBytes())
-                            .setReason(String.valueOf(failure.getMessage()))
-                            .build());
-        }
+        recordReplica(
+                table, failure, !uncovered.intersection(failure.getRanges()).isEmpty());
         return remaining;
+    }
+
+    /**
+     * Returns the tokens in which the caller must use the readable files of the damaged replicas, because the others do not
+     * suffice. There are none unless rows may be missing.
+     */
+    public synchronized ImmutableRangeSet<Long> acceptLoss(
+            PlannedTable table, List<UnreadableReplicaException> failures) {
+        if (!allowsIncomplete || failures.isEmpty()) {
+            return ImmutableRangeSet.of();
+        }
+        PlannedTable remaining = table;
+        for (UnreadableReplicaException failure : failures) {
+            remaining = skipRanges(remaining, failure);
+        }
+        ImmutableRangeSet<Long> uncovered = findUncoveredRanges(remaining);
+        ImmutableRangeSet<Long> lost = ImmutableRangeSet.of();
+        for (UnreadableReplicaException failure : failures) {
+            ImmutableRangeSet<Long> ranges = uncovered.intersection(failure.getRanges());
+            if (!ranges.isEmpty()) {
+                recordDamage(failure);
+                recordReplica(table, failure, true);
+                lost = lost.union(ranges);
+            }
+        }
+        return lost;
     }
 
     public synchronized void addReports(NodeRestoreProgress.Builder progress) {
         progress.addAllSkippedReplicas(replicas.values()).addAllDamagedObjectKeys(damagedKeys);
+    }
+
+    private PlannedTable skipRanges(PlannedTable table, UnreadableReplicaException failure) {
+        return table.skipReplica(
+                failure.getHostId(),
+                failure.getRanges(),
+                sources.findReplicas(table.sourceKeyspace(), table.targetRanges(), Optional.empty()));
+    }
+
+    private void recordDamage(UnreadableReplicaException failure) {
+        failure.findDamagedKey()
+                .filter(key -> damagedKeys.size() < MAX_REPORT_COUNT)
+                .ifPresent(damagedKeys::add);
+    }
+
+    /** Missing rows have a limit of their own, so that harmless reports do not displace them. */
+    private void recordReplica(PlannedTable table, UnreadableReplicaException failure, boolean areRowsMissing) {
+        LOG.warn(
+                "Restoring {} {}. {}",
+                table.getQualifiedName(),
+                areRowsMissing ? "without some of its rows" : "from its other replicas",
+                failure.getMessage());
+        if (replicas.values().stream()
+                        .filter(replica -> replica.getRowsMissing() == areRowsMissing)
+                        .count()
+                < MAX_REPORT_COUNT) {
+            replicas.putIfAbsent(
+                    List.of(table.id(), failure.getHostId(), areRowsMissing),
+                    SkippedReplica.newBuilder()
+                            .setSourceTableId(table.id().toBytes())
+                            .setSourceHostId(failure.getHostId().toBytes())
+                            .setReason(String.valueOf(failure.getMessage()))
+                            .setRowsMissing(areRowsMissing)
+                            .build());
+        }
+    }
+
+    private ImmutableRangeSet<Long> findUncoveredRanges(PlannedTable table) {
+        return findUncoveredRanges(table.skippedRanges(), nodes -> sources.findRangesAtRisk(table, nodes));
     }
 
     /**

@@ -8,6 +8,7 @@ import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.MergeInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 
@@ -58,6 +59,10 @@ public record TaskInput(ReplicaEntry source, ImmutableRangeSet<Long> ranges, Set
     public UnreadableReplicaException describeFailure(Throwable cause) {
         String otherName = source.isLog() ? "The log" : "A memtable image";
         return new UnreadableReplicaException(
-                source.hostId(), ranges, source.isSstable() ? "SSTable " + source.name() : otherName, cause);
+                source.hostId(),
+                ranges,
+                source.isSstable() ? "SSTable " + source.name() : otherName,
+                cause,
+                Optional.of(source));
     }
 }

@@ -15,12 +15,23 @@ public final class UnreadableReplicaException extends RuntimeException {
     private final transient HostId hostId;
     private final ImmutableRangeSet<Long> ranges;
     private final transient Optional<String> damagedKey;
+    private final transient Optional<ReplicaEntry> entry;
 
     public UnreadableReplicaException(HostId hostId, ImmutableRangeSet<Long> ranges, String fileName, Throwable cause) {
+        this(hostId, ranges, fileName, cause, Optional.empty());
+    }
+
+    UnreadableReplicaException(
+            HostId hostId,
+            ImmutableRangeSet<Long> ranges,
+            String fileName,
+            Throwable cause,
+            Optional<ReplicaEntry> entry) {
         super(fileName + " of the saved node " + hostId + " is unreadable: " + cause.getMessage(), cause);
         this.hostId = hostId;
         this.ranges = ranges;
         damagedKey = DamagedObjects.findKey(cause);
+        this.entry = entry;
     }
 
     /** Repeats the failure that the reader of the node has reported, for some of its ranges. */
@@ -29,6 +40,17 @@ public final class UnreadableReplicaException extends RuntimeException {
         this.hostId = hostId;
         this.ranges = ranges;
         damagedKey = Optional.of(report.getObjectKey()).filter(key -> !key.isEmpty());
+        entry = Optional.empty();
+    }
+
+    /** Returns the same failure in only {@code selected}. */
+    public UnreadableReplicaException selectRanges(ImmutableRangeSet<Long> selected) {
+        return new UnreadableReplicaException(hostId, ranges.intersection(selected), toMessage());
+    }
+
+    /** Returns the unreadable file, unless the failure is that of a manifest or comes from another agent. */
+    Optional<ReplicaEntry> findEntry() {
+        return entry;
     }
 
     /** Returns the key of the missing or corrupt object, if one is the cause. */

@@ -34,6 +34,7 @@ class ReducePlannerTest {
     private static final TableId TABLE_ID = new TableId(new UUID(0, 1));
     private static final HostId SOURCE = new HostId(new UUID(0, 1));
     private static final ImmutableRangeSet<Long> WHOLE_RING = TokenRanges.WHOLE_RING;
+    private static final ImmutableRangeSet<Long> NO_TOKENS = ImmutableRangeSet.of();
     private static final ImmutableRangeSet<Long> HALF_RING = WHOLE_RING.subRangeSet(Range.atMost(0L));
 
     @Property(seed = "5", tries = 200)
@@ -60,7 +61,7 @@ class ReducePlannerTest {
             PlannedTable part = Iterables.getOnlyElement(batch.listParts());
             RangeCache cache = new RangeCache();
             List<ReduceTask> tasks = new ReducePlanner(batch, cache)
-                    .planTasks(part, new BatchListings(listings, cache).listInputs(part));
+                    .planTasks(part, new BatchListings(listings, cache).listInputs(part, NO_TOKENS), NO_TOKENS);
             for (ReduceTask task : tasks) {
                 Range<Long> span = task.inputs().stream()
                         .map(FragmentInput::ranges)
@@ -120,13 +121,13 @@ class ReducePlannerTest {
         PlannedTable table = planTable(Map.of(SOURCE, WHOLE_RING), WHOLE_RING, 1);
 
         assertThatThrownBy(() ->
-                        readListing(createListing(HALF_RING, createTable(1))).listInputs(table))
+                        readListing(createListing(HALF_RING, createTable(1))).listInputs(table, NO_TOKENS))
                 .hasMessageContaining("has not built the tokens");
         assertThatThrownBy(() -> readListing(
                                 FragmentListing.newBuilder().setReady(true).build())
-                        .listInputs(table))
+                        .listInputs(table, NO_TOKENS))
                 .hasMessageContaining("has not listed table");
-        assertThatThrownBy(() -> new BatchListings(Map.of(), new RangeCache()).listInputs(table))
+        assertThatThrownBy(() -> new BatchListings(Map.of(), new RangeCache()).listInputs(table, NO_TOKENS))
                 .hasMessageContaining("has not listed table");
     }
 
@@ -144,8 +145,12 @@ class ReducePlannerTest {
                 .isEmpty();
         UnreadableReplicaException failure = Iterables.getOnlyElement(listings.findFailures(table));
         assertThat(failure.findDamagedKey()).contains("pack-1");
-        assertThatThrownBy(() -> listings.listInputs(table)).hasMessageContaining("has not built the tokens");
-        assertThat(listings.listInputs(table.skipReplica(SOURCE, failure.getRanges(), table.sourceRanges())))
+        assertThatThrownBy(() -> listings.listInputs(table, NO_TOKENS))
+                .hasMessageContaining("has not built the tokens");
+        assertThat(listings.listInputs(table, HALF_RING))
+                .extracting(FragmentInput::ranges)
+                .containsExactly(WHOLE_RING);
+        assertThat(listings.listInputs(table.skipReplica(SOURCE, failure.getRanges(), table.sourceRanges()), NO_TOKENS))
                 .extracting(FragmentInput::ranges)
                 .containsExactly(WHOLE_RING.difference(HALF_RING));
     }
@@ -169,7 +174,9 @@ class ReducePlannerTest {
         return Iterables.getOnlyElement(new ReducePlanner(
                         new TableBatch(0, List.of(table), WHOLE_RING, 0, 1), new RangeCache())
                 .planTasks(
-                        table, readListing(createListing(WHOLE_RING, fragments)).listInputs(table)));
+                        table,
+                        readListing(createListing(WHOLE_RING, fragments)).listInputs(table, NO_TOKENS),
+                        NO_TOKENS));
     }
 
     private static BatchListings readListing(FragmentListing listing) {

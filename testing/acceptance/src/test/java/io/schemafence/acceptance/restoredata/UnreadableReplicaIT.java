@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,60 @@ class UnreadableReplicaIT {
         assertThat(cluster.getNodes())
                 .allMatch(node -> TableFiles.listDataFiles(node, "shop", objectKind + "_uncovered")
                         .isEmpty());
+    }
+
+    /** With one target replica each node reads the repository, and with three they exchange the rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void allowIncompleteRestoresTheOtherFilesOfTheOnlyReplica(int replicationFactor) throws IOException {
+        String keyspace = "single" + replicationFactor;
+        String table = keyspace + ".items";
+        cluster.executeDdl(
+                TableRows.createKeyspace(keyspace, 1), "CREATE TABLE " + table + " (k int PRIMARY KEY, v blob)");
+        TableRows.insertBlobs(cluster, table, 0, 300, 5000);
+        cluster.getNodes().forEach(node -> node.flushTables(keyspace));
+        cluster.renewBases(table);
+        Set<Integer> lostKeys = TableFiles.readKeys(cluster.getNode(1), keyspace, "items");
+        ContinuousBackups.stopPoints(cluster);
+        try {
+            String firstId =
+                    cluster.runJson("backup", "--include", table).get("id").asText();
+            List<String> lostPacks = ContinuousBackups.readTable(cluster, firstId, table).stream()
+                    .filter(stored -> stored.manifest()
+                            .getHostId()
+                            .equals(HostId.parse(cluster.getNode(1).getHostId()).toBytes()))
+                    .flatMap(stored -> stored.listPackKeys().stream())
+                    .filter(key -> !key.contains("/log-"))
+                    .distinct()
+                    .toList();
+            TableRows.insertBlobs(cluster, table, 300, 30, 10);
+            String backupId =
+                    cluster.runJson("backup", "--include", table).get("id").asText();
+            for (String key : lostPacks) {
+                Files.delete(cluster.getRepositoryDirectory().resolve(key));
+            }
+
+            JsonNode restore = cluster.runJson(
+                    "restore",
+                    backupId,
+                    "--allow-incomplete",
+                    "--rename",
+                    keyspace + "=" + keyspace + "_rest",
+                    "--replication",
+                    NodeSettings.DEFAULT_DATACENTER + "=" + replicationFactor);
+
+            assertThat(lostPacks).anyMatch(restore.get("warnings").toString()::contains);
+        } finally {
+            cluster.runJson("schedule", "resume");
+        }
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ALL, "SELECT k FROM " + keyspace + "_rest.items")
+                        .map(row -> row.getInt(0))
+                        .all())
+                .hasSizeLessThan(330)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 330)
+                        .boxed()
+                        .filter(key -> !lostKeys.contains(key))
+                        .toList());
     }
 
     @Test
