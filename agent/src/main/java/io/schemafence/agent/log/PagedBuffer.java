@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 
-/** A growing sequence of bytes in pages that are used again, so that the log's bytes never become garbage. Not thread-safe. */
+/** A growing sequence of bytes in pages that are used again, so that the log's bytes never become garbage. Several threads may append, or several may read. */
 final class PagedBuffer implements AutoCloseable {
     private static final int PAGE_BYTES = 256 << 10;
 
@@ -37,8 +38,10 @@ final class PagedBuffer implements AutoCloseable {
         return length;
     }
 
-    /** Consumes the remaining bytes of {@code source}. */
-    void appendBytes(ByteBuffer source) {
+    /** Consumes the remaining bytes of {@code source}, and returns their offset. */
+    @CanIgnoreReturnValue
+    synchronized int appendBytes(ByteBuffer source) {
+        int offset = length;
         while (source.hasRemaining()) {
             int pageOffset = length % PAGE_BYTES;
             if (pageOffset == 0) {
@@ -48,6 +51,7 @@ final class PagedBuffer implements AutoCloseable {
             source.get(pages.get(length / PAGE_BYTES), pageOffset, count);
             length = Math.addExact(length, count);
         }
+        return offset;
     }
 
     void copyRange(int offset, int byteCount, OutputStream output) throws IOException {

@@ -93,11 +93,10 @@ final class RecordPacker implements AutoCloseable {
         file.setSize(file.getSize() + contentLength)
                 .addExtents(Extent.newBuilder()
                         .setBlob(BlobReference.newBuilder()
-                                .setOffset(pack.getLength())
+                                .setOffset(pack.appendBytes(ByteBuffer.wrap(storedBytes, 0, storedLength)))
                                 .setLength(storedLength)
                                 .setSha256(Blobs.computeSha256(storedBytes, 0, storedLength)))
                         .setUncompressedLength(storedLength < contentLength ? contentLength : 0));
-        pack.appendBytes(ByteBuffer.wrap(storedBytes, 0, storedLength));
     }
 
     private final class ExtentStream extends OutputStream {

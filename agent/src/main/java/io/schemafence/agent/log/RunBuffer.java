@@ -2,20 +2,25 @@ package io.schemafence.agent.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.protocol.log.RecordFrames;
+import io.schemafence.store.StoreTasks;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * A range of the log that has been read, and is not encoded yet. The records stay in the order of the log, and those of each
@@ -23,6 +28,9 @@ import java.util.Map;
  */
 final class RunBuffer {
     private static final int INITIAL_RECORD_COUNT = 1024;
+
+    /** Compressing this takes about 5 ms. */
+    private static final int MIN_SLICE_BYTES = 1 << 20;
 
     private final PagedBuffer.Pool pool;
     private final LogRun.Builder range;
@@ -90,17 +98,40 @@ final class RunBuffer {
         return !marks.isEmpty();
     }
 
-    /** Compresses the records, and releases their memory. The caller closes the result. */
-    EncodedRun encodeRun() throws IOException {
+    /** Compresses the records on up to {@code maxThreadCount} threads, and releases their memory. The caller closes the result. */
+    EncodedRun encodeRun(Executor executor, int maxThreadCount) {
+        PagedBuffer extents = new PagedBuffer(pool);
+        try (frames) {
+            List<List<DataEntry>> entries = StoreTasks.mapConcurrently(
+                    executor, divideTables(maxThreadCount), slice -> packTables(slice, extents));
+            return new EncodedRun(
+                    range.build(), entries.stream().flatMap(List::stream).toList(), extents, marks);
+        }
+    }
+
+    /** Returns consecutive slices of the tables in the order of their IDs, with about equal bytes. */
+    private List<List<TableRecords>> divideTables(int maxSliceCount) {
         List<TableRecords> sorted = new ArrayList<>(tables.values());
         sorted.sort(Comparator.comparing(table -> table.tableId));
-        PagedBuffer extents = new PagedBuffer(pool);
-        try (frames;
-                RecordPacker packer = new RecordPacker(extents)) {
-            for (TableRecords table : sorted) {
+        long sliceBytes = Math.max(MIN_SLICE_BYTES, frames.getLength() / maxSliceCount + 1);
+        Map<Long, List<TableRecords>> slices = new LinkedHashMap<>();
+        long precedingBytes = 0;
+        for (TableRecords table : sorted) {
+            slices.computeIfAbsent(precedingBytes / sliceBytes, index -> new ArrayList<>())
+                    .add(table);
+            precedingBytes += table.updateBytes;
+        }
+        return List.copyOf(slices.values());
+    }
+
+    private List<DataEntry> packTables(List<TableRecords> slice, PagedBuffer extents) {
+        try (RecordPacker packer = new RecordPacker(extents)) {
+            for (TableRecords table : slice) {
                 packer.packFile(table.tableId, table.updateBytes, output -> writeRecords(table, output));
             }
-            return new EncodedRun(range.build(), packer.finishEntries(), extents, marks);
+            return packer.finishEntries();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one run, and writes it until it is stored or cancelled. Thread-safe. */
 final class RunUpload {
+    /** Compression is most of the time of a large tail. Any other run takes one core, so that it disturbs clients least. */
+    private static final int CUT_THREAD_COUNT = 4;
+
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(8);
 
@@ -56,7 +59,7 @@ final class RunUpload {
 
     private void uploadRun() {
         long recordBytes = buffer.getByteCount();
-        try (EncodedRun run = buffer.encodeRun()) {
+        try (EncodedRun run = buffer.encodeRun(context.executor(), expedited.isDone() ? CUT_THREAD_COUNT : 1)) {
             queue.recordCompression(run.extents().getLength(), recordBytes);
             RunPacer pacer = context.governor().createRunPacer(run.extents().getLength(), readDuration);
             var unused = expedited.thenRun(pacer::expediteWrites);

@@ -191,8 +191,9 @@ class LogShipperTest {
             startSmallRun();
         }
         LogFixture.waitUntil(() -> fixture.writtenKeys.size() == LogFollower.MAX_PENDING_RUN_COUNT);
-        for (int i = 0; i < 6; i++) {
-            addRecord(i, 400 << 10);
+        // Enough for several threads to compress, with tables that share extents between those that do not.
+        for (int i = 0; i < 600; i++) {
+            addRecord(i, i % 100 == 0 ? 600 << 10 : 500);
         }
 
         Future<List<StoredLog.StoredRun>> cut = fixture.executor.submit(fixture::takeCut);

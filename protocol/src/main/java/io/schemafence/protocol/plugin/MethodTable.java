@@ -3,11 +3,11 @@ package io.schemafence.protocol.plugin;
 import com.google.protobuf.MessageLite;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The handlers of a {@link PluginServer}. Thread-safe, so handlers can be added while the server runs. */
 public final class MethodTable {
@@ -37,12 +37,13 @@ public final class MethodTable {
     /** Like {@link #register}. The handler gets an empty buffer that no other call uses until its response has been sent. */
     public <Q extends MessageLite, R extends MessageLite> void registerWithBuffer(
             PluginMethod<Q, R> method, BiFunction<Q, ReusableBuffer, R> handler) {
-        AtomicReference<@Nullable ReusableBuffer> spare = new AtomicReference<>();
+        // Two, because a client can send its next call before the previous one has released its buffer.
+        Queue<ReusableBuffer> spares = new ArrayBlockingQueue<>(2);
         handlers.put(method.name(), bytes -> {
-            ReusableBuffer buffer = Objects.requireNonNullElseGet(spare.getAndSet(null), ReusableBuffer::new);
+            ReusableBuffer buffer = Objects.requireNonNullElseGet(spares.poll(), ReusableBuffer::new);
             return new Reply(handler.apply(method.requestParser().parseFrom(bytes), buffer), () -> {
                 buffer.clearContent();
-                spare.set(buffer);
+                var unused = spares.offer(buffer);
             });
         });
     }

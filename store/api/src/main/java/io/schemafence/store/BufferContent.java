@@ -10,14 +10,16 @@ import java.util.Optional;
 /** Object content in a sequence of buffers. */
 final class BufferContent implements ObjectContent {
     private final List<ByteBuffer> buffers;
+    private final long length;
 
     BufferContent(List<ByteBuffer> buffers) {
         this.buffers = duplicateBuffers(buffers);
+        length = buffers.stream().mapToLong(ByteBuffer::remaining).sum();
     }
 
     @Override
     public long getLength() {
-        return buffers.stream().mapToLong(ByteBuffer::remaining).sum();
+        return length;
     }
 
     @Override
@@ -31,12 +33,12 @@ final class BufferContent implements ObjectContent {
         unread.removeIf(buffer -> !buffer.hasRemaining());
         return new BlockInputStream() {
             @Override
-            protected int readBlock(byte[] target, int offset, int length) {
+            protected int readBlock(byte[] target, int offset, int maxCount) {
                 ByteBuffer buffer = unread.peek();
                 if (buffer == null) {
                     return -1;
                 }
-                int count = Math.min(length, buffer.remaining());
+                int count = Math.min(maxCount, buffer.remaining());
                 buffer.get(target, offset, count);
                 if (!buffer.hasRemaining()) {
                     unread.remove();
