@@ -60,7 +60,6 @@ final class LogFollower {
     private boolean isPluginLogStopped;
     private @Nullable Log currentLog;
     private long lastCompleteReadNanos;
-    private volatile boolean isRefused;
     private long gapCount;
     private String lastGapCause = "";
 
@@ -140,10 +139,6 @@ final class LogFollower {
 
     synchronized boolean isBehind() {
         return findLog().isEmpty() || context.ticker().read() - lastCompleteReadNanos >= MAX_READ_DELAY.toNanos();
-    }
-
-    boolean isRefused() {
-        return isRefused;
     }
 
     synchronized LogStatus.Builder getStatus() {
@@ -316,11 +311,9 @@ final class LogFollower {
     /** A refusal ends the {@code known} log, so that no later cut depends on it. */
     private ReadLogResponse callReadLog(ReadLogRequest request, Optional<Log> known) {
         try {
-            ReadLogResponse response = plugin.callWithBuffer(PluginMethods.READ_LOG, request, responseBuffer);
-            isRefused = false;
-            return response;
+            return plugin.callWithBuffer(PluginMethods.READ_LOG, request, responseBuffer);
         } catch (PluginException e) {
-            isRefused = !SnapshotClient.isUnreachable(e) && e.getCode() != CallStatus.Code.CANCELLED;
+            boolean isRefused = !SnapshotClient.isUnreachable(e) && e.getCode() != CallStatus.Code.CANCELLED;
             // A plugin of another version is about to be replaced, and hands its log over.
             if (isRefused && e.getCode() != CallStatus.Code.UNIMPLEMENTED) {
                 known.ifPresent(log -> log.queue().endLog(String.valueOf(e.getMessage())));

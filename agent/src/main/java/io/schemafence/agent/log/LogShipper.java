@@ -84,11 +84,6 @@ public final class LogShipper implements StoredLog {
     }
 
     @Override
-    public boolean isRefused() {
-        return follower.isRefused();
-    }
-
-    @Override
     public void configureLog(ConfigureLogRequest request) {
         context.sessions().setConfiguration(request);
         if (request.getSessionId().isEmpty()) {

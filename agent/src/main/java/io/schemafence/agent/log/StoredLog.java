@@ -63,7 +63,4 @@ public interface StoredLog {
 
     /** Returns whether there is no log, or it has not been read to its end for some seconds, so that a cut would be slow. */
     boolean isBehind();
-
-    /** Returns whether the plugin has answered the last read with an error, as it does while it can keep no log. */
-    boolean isRefused();
 }

@@ -131,11 +131,6 @@ final class ModelLog implements StoredLog {
     }
 
     @Override
-    public boolean isRefused() {
-        return refused;
-    }
-
-    @Override
     public boolean isBehind() {
         return false;
     }

@@ -316,7 +316,6 @@ class LogShipperTest {
                 .returns("log-1", LogStatus::getLogId)
                 .returns(60_000L, LogStatus::getLagMillis);
         assertThat(fixture.shipper.isBehind()).isTrue();
-        assertThat(fixture.shipper.isRefused()).isFalse();
     }
 
     @Test
@@ -347,13 +346,11 @@ class LogShipperTest {
 
         assertThatThrownBy(fixture::readLog).hasMessage("too little free space");
 
-        assertThat(fixture.shipper.isRefused()).isTrue();
         assertThat(fixture.shipper.leaseRuns()).isEmpty();
 
         fixture.plugin.lacksFreeSpace = false;
         fixture.readLog();
 
-        assertThat(fixture.shipper.isRefused()).isFalse();
         assertThat(fixture.shipper.getStatus())
                 .returns("log-2", LogStatus::getLogId)
                 .returns("too little free space", LogStatus::getLastGapCause);

@@ -176,6 +176,26 @@ class ContinuousBackupIT {
                 .isNotZero();
     }
 
+    @Test
+    void mergedRunRestoresTheTablesThatShareItsExtents() {
+        String id = await("a backup has a merged run")
+                .atMost(TIMEOUT)
+                .until(
+                        () -> {
+                            changeRows();
+                            cluster.executeCql("INSERT INTO " + IDLE + " (k, v) VALUES (?, 'merged')", ++nextKey);
+                            return takeBackup(cluster);
+                        },
+                        backupId -> readTable(cluster, backupId, ORDERS).get(0).manifest().getLogRunsList().stream()
+                                .anyMatch(
+                                        run -> ObjectKeys.hasKind(run.getIndex().getKey(), "segment")));
+
+        assertUsedLog(cluster, id, ORDERS);
+        cluster.runJson("verify", id, "--read-data");
+        assertRestoresTable(cluster, id, ORDERS);
+        assertRestoresTable(cluster, id, IDLE);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"run", "base"})
     void lostObjectCausesASnapshotThatYieldsABase(String owner) {
