@@ -31,6 +31,9 @@ public final class Ring {
     private static final String LAYOUT_FILE = "ring.json";
     private static final int MAX_CONCURRENT_STARTS = 20;
 
+    /** The default, the port after the agent's, belongs to the next agent of the machine. */
+    private static final int FIRST_PEER_PORT = 8700;
+
     private final RingLayout layout;
     private final Path dataDirectory;
     private final Cli cli;
@@ -107,7 +110,9 @@ public final class Ring {
         }
     }
 
+    /** Also repairs the seed's roles, whose replication {@link #startSeed} has changed. */
     public void reconfigureCms(int memberCount) {
+        describeNode(0).runNodetool("repair", "--full", "system_auth").requireSuccess();
         describeNode(0).getJmx().invoke(JmxClient.CMS_OPERATIONS, "reconfigureCMS", memberCount);
     }
 
@@ -162,6 +167,7 @@ public final class Ring {
         ServiceProcess agent =
                 ServiceProcess.createAgent(dataDirectory.resolve("agent" + index), describeNode(index), cli);
         agent.putConfig("agent.port", layout.locateAgent(index).getPort());
+        agent.putConfig("agent.peer_port", FIRST_PEER_PORT + index % layout.nodesPerMachine());
         config.forEach(agent::putConfig);
         return agent;
     }

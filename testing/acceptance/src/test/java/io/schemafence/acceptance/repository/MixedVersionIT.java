@@ -1,0 +1,140 @@
+package io.schemafence.acceptance.repository;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.acceptance.AcceptanceFixture;
+import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.process.Polling;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Upgrades a running installation of the previous release, with continuous backup and an encrypted repository. */
+@Tag("external")
+class MixedVersionIT {
+    @RegisterExtension
+    static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
+
+    private static final String HOME_VARIABLE = "SCHEMAFENCE_PREVIOUS_HOME";
+
+    private final Map<String, Integer> rowCountsById = new LinkedHashMap<>();
+    private TestCluster cluster;
+    private int rowCount;
+
+    @Test
+    void mixedVersionsTakeNoWrongBackupAndEveryListedOneRestores() {
+        startPreviousVersion();
+        Orders.createTable(cluster);
+        takeBackup();
+        ContinuousBackups.awaitBases(cluster);
+        ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
+        awaitPoint();
+
+        upgradeProcess(cluster.getManager(1));
+        assertThat(attemptBackup().toString()).doesNotContain("\"restorable\"").contains("version");
+        upgradeProcess(cluster.getAgent(1));
+        assertThat(attemptBackup().path("status").asText()).isNotEqualTo("restorable");
+        assertThat(cluster.runCli("status", "--json").stdout()).contains("version_mismatch");
+        upgradeProcess(cluster.getAgent(2));
+        Polling.waitUntil("a backup is restorable", () -> isRestorable(attemptBackup()));
+
+        // A manager that was overlooked saves nothing of the upgraded nodes.
+        cluster.getManager(1).stop();
+        usePreviousVersion(cluster.getManager(1), "manager");
+        cluster.getManager(1).start();
+        assertThat(attemptBackup().path("status").asText()).isNotEqualTo("restorable");
+        upgradeProcess(cluster.getManager(1));
+
+        upgradeProcess(cluster.getAgent(3));
+        Polling.waitUntil(
+                "a backup has all nodes", () -> attemptBackup().path("coverage").asText().equals("all"));
+        ContinuousBackups.awaitBases(cluster);
+        ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
+        awaitPoint();
+
+        cluster.runJson("cleanup", "--full");
+        rowCountsById.forEach((id, count) -> {
+            cluster.runJson("restore", id, "--include", "shop.orders", "--rename", "shop.orders=shop.copy" + count);
+            Orders.checkRows(cluster, "shop.copy" + count, count);
+        });
+        assertThat(cluster.runJson("repository", "repair", "--dry-run").hasNonNull("fault"))
+                .isFalse();
+    }
+
+    private void startPreviousVersion() {
+        Path keyFile = FIXTURE.createDirectory().resolve("keys.json");
+        Keysets.createKeyFile(keyFile);
+        cluster = FIXTURE.createCluster(settings -> settings.continuous(true)
+                .configureNodes(node -> node.pluginEnabled(false))
+                .putConfig("repository.encryption_key_file", keyFile.toString()));
+        cluster.getAgents().forEach(agent -> usePreviousVersion(agent, "agent"));
+        usePreviousVersion(cluster.getManager(1), "manager");
+        cluster.start();
+    }
+
+    private void writeRows() {
+        Orders.writeRows(cluster, rowCount, rowCount + 10);
+        rowCount += 10;
+    }
+
+    private String takeBackup() {
+        writeRows();
+        String id = ContinuousBackups.takeBackup(cluster, "--require-all-replicas");
+        rowCountsById.put(id, rowCount);
+        return id;
+    }
+
+    private JsonNode attemptBackup() {
+        writeRows();
+        JsonNode backup = cluster.runCli("backup", "--json").parseJson();
+        if (isRestorable(backup)) {
+            rowCountsById.put(backup.path("id").asText(), rowCount);
+        }
+        return backup;
+    }
+
+    private static boolean isRestorable(JsonNode backup) {
+        return backup.path("status").asText().equals("restorable");
+    }
+
+    /** No later row is written before the point is listed. */
+    private void awaitPoint() {
+        writeRows();
+        Instant writeTime = Instant.now();
+        Supplier<Optional<JsonNode>> point = () -> cluster.runJson("list", "--recovery-window")
+                .path("points")
+                .valueStream()
+                .filter(listed -> Instant.parse(listed.path("time").asText()).isAfter(writeTime))
+                .findFirst();
+        Polling.waitUntil("a point follows the writes", () -> point.get().isPresent());
+        rowCountsById.put(point.get().orElseThrow().path("id").asText(), rowCount);
+    }
+
+    private static void usePreviousVersion(ServiceProcess process, String subcommand) {
+        String home = requireNonNull(System.getenv(HOME_VARIABLE), HOME_VARIABLE + " is not set: see CONTRIBUTING.md");
+        process.setCommandMapper(command -> List.of(
+                home + "/bin/schemafence",
+                "--config",
+                process.getDirectory().resolve("schemafence.yaml").toString(),
+                subcommand));
+    }
+
+    private static void upgradeProcess(ServiceProcess process) {
+        process.stop();
+        process.setCommandMapper(UnaryOperator.identity());
+        process.start();
+    }
+}
