@@ -37,14 +37,16 @@ class MixedVersionIT {
     @Test
     void mixedVersionsTakeNoWrongBackupAndEveryListedOneRestores() {
         startPreviousVersion();
-        Orders.createTable(cluster);
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+                "CREATE TABLE shop.orders (id int PRIMARY KEY, payload blob)");
         takeBackup();
         ContinuousBackups.awaitBases(cluster);
         ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
         awaitPoint();
 
         upgradeProcess(cluster.getManager(1));
-        assertThat(attemptBackup().toString()).doesNotContain("\"restorable\"").contains("version");
+        awaitRefusal("the agent has backup protocol version 0, but the manager has version");
         upgradeProcess(cluster.getAgent(1));
         assertThat(attemptBackup().path("status").asText()).isNotEqualTo("restorable");
         assertThat(cluster.runCli("status", "--json").stdout()).contains("version_mismatch");
@@ -55,12 +57,13 @@ class MixedVersionIT {
         cluster.getManager(1).stop();
         usePreviousVersion(cluster.getManager(1), "manager");
         cluster.getManager(1).start();
-        assertThat(attemptBackup().path("status").asText()).isNotEqualTo("restorable");
+        awaitRefusal("the manager has backup protocol version 0, but the agent has version");
         upgradeProcess(cluster.getManager(1));
 
         upgradeProcess(cluster.getAgent(3));
         Polling.waitUntil(
-                "a backup has all nodes", () -> attemptBackup().path("coverage").asText().equals("all"));
+                "a backup has all nodes",
+                () -> attemptBackup().path("coverage").asText().equals("all"));
         ContinuousBackups.awaitBases(cluster);
         ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
         awaitPoint();
@@ -104,6 +107,15 @@ class MixedVersionIT {
             rowCountsById.put(backup.path("id").asText(), rowCount);
         }
         return backup;
+    }
+
+    /** Just after a restart, a backup can fail for another reason. */
+    private void awaitRefusal(String expectedReason) {
+        Polling.waitUntil("a backup reports: " + expectedReason, () -> {
+            JsonNode backup = attemptBackup();
+            assertThat(isRestorable(backup)).as("%s is restorable", backup).isFalse();
+            return backup.toString().contains(expectedReason);
+        });
     }
 
     private static boolean isRestorable(JsonNode backup) {
