@@ -11,6 +11,7 @@ import io.schemafence.protocol.agent.FragmentListing;
 import io.schemafence.protocol.agent.ListFragmentsRequest;
 import io.schemafence.protocol.agent.PeerFragmentsGrpc;
 import io.schemafence.protocol.agent.ReadFragmentsRequest;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.id.RestoreId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -78,7 +79,11 @@ public final class PeerListener implements Closeable {
 
     /** Keeps the port open for {@code duration}, so that other agents can check that they reach it. */
     public synchronized void leasePort(Duration duration) {
-        openPort();
+        try {
+            openPort();
+        } catch (UncheckedIOException e) {
+            throw new AgentException(AgentException.Kind.REFUSED, e.getMessage() + " (agent.peer_port)", e);
+        }
         leaseCount++;
         CompletableFuture.delayedExecutor(duration.toMillis(), TimeUnit.MILLISECONDS)
                 .execute(this::endLease);

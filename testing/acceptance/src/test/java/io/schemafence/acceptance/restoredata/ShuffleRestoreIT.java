@@ -7,10 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.fault.Fault;
 import io.schemafence.testkit.fault.FaultInjector;
 import io.schemafence.testkit.fault.TcpProxy;
 import io.schemafence.testkit.s3.S3Server;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -119,6 +123,20 @@ class ShuffleRestoreIT {
         target.getAgent(number).awaitReady();
         Restores.awaitNoPendingNodes(target);
         assertEveryReplicaIsFilled(keyspace);
+    }
+
+    @Test
+    void readsTheRepositoryOnEachNodeIfAPeerPortIsInUse() throws IOException {
+        ServiceProcess agent = target.getAgent(2);
+        agent.kill();
+        try (ServerSocket occupant =
+                new ServerSocket(FaultInjector.PROXIED_PEER_PORT, 1, InetAddress.getByName(agent.getAddress()))) {
+            agent.start();
+            JsonNode restore = target.runJson("restore", backupId, "--rename", "saved=direct");
+
+            assertThat(restore.get("warnings").toString()).contains("agent.peer_port", ":" + occupant.getLocalPort());
+        }
+        assertEveryReplicaIsFilled("direct");
     }
 
     /** Each node coordinates from its own replica where it has one. */

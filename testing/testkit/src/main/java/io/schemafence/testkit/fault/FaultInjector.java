@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Puts proxies in front of the agents and the S3 server of a cluster that has not started yet, and injects faults. */
 public final class FaultInjector implements AutoCloseable {
     private static final int PROXIED_AGENT_PORT = 8483;
-    private static final int PROXIED_PEER_PORT = 8484;
+    public static final int PROXIED_PEER_PORT = 8484;
     /** Lengthens each protocol step, so that a fault can fall within it. */
     private static final Duration NETWORK_DELAY = Duration.ofMillis(10);
 
