@@ -3,7 +3,7 @@ package io.schemafence.acceptance.restoredata;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
-import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,8 +34,8 @@ class BackupDuringRestoreIT {
 
     @Test
     void tablesThatAreRestoredBetweenTheSnapshotsOfTwoNodesAreSavedWhole() {
-        String filledId = createAndBackUpItems(cluster, "filled", 1);
-        String createdId = createAndBackUpItems(cluster, "created", 1);
+        String filledId = createAndBackUpBaseItems(cluster, "filled", 1);
+        String createdId = createAndBackUpBaseItems(cluster, "created", 1);
         cluster.executeCql("TRUNCATE filled.items");
         cluster.executeDdl(
                 "DROP TABLE created.items",
@@ -172,7 +172,7 @@ class BackupDuringRestoreIT {
     private static String createSourceBackup(String keyspace) {
         // The two backups of the roles keep the one under test from reusing a blocked pack.
         cluster.runJson("backup", "--include", "system_auth.*");
-        String backupId = createAndBackUpItems(cluster, keyspace, 2);
+        String backupId = createAndBackUpBaseItems(cluster, keyspace, 2);
         cluster.runJson("backup", "--include", "system_auth.*");
         return backupId;
     }

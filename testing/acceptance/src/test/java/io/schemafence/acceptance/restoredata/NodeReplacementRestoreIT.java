@@ -4,7 +4,7 @@ import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
-import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
@@ -29,7 +29,7 @@ class NodeReplacementRestoreIT {
     void restoreWithAQuorumCompletesAtOnceAndOneWithoutCompletesAfterTheReplacement() throws IOException {
         TestCluster cluster = FIXTURE.startCluster(settings ->
                 settings.rackCount(1).cmsCount(1).managerCount(2).configureNodes(Restores::isolateReplicas));
-        String backupId = createAndBackUpItems(cluster, "saved", 3);
+        String backupId = createAndBackUpBaseItems(cluster, "saved", 3);
         String deadAddress = cluster.getNode(3).getAddress();
         String quorumId;
         String stalledId;

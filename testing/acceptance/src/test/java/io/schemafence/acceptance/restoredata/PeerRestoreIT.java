@@ -45,7 +45,7 @@ class PeerRestoreIT {
 
     @Test
     void peerShowsAndCancelsARunningReadOnlyRestore() throws IOException {
-        String backupId = Restores.createAndBackUpItems(cluster, "blocked", 1);
+        String backupId = Restores.createAndBackUpBaseItems(cluster, "blocked", 1);
         RestoreId id = RestoreId.generate();
         String body = createBody(id, backupId, "blocked", "read_only");
         try (Closeable outage = Restores.blockDownloads(FIXTURE, cluster)) {
@@ -157,7 +157,7 @@ class PeerRestoreIT {
     @Test
     @Order(Integer.MAX_VALUE)
     void readOnlyRestoreIsShownAndCancelledWhileTheDirectoryIsUnmounted() throws IOException {
-        String backupId = Restores.createAndBackUpItems(cluster, "unmounted", 1);
+        String backupId = Restores.createAndBackUpBaseItems(cluster, "unmounted", 1);
         RestoreId id = RestoreId.generate();
         Restores.blockDownloads(FIXTURE, cluster);
         callApi(1, "POST", "restores", createBody(id, backupId, "unmounted", "read_only"));

@@ -4,7 +4,7 @@ import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
-import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
@@ -57,7 +57,7 @@ class RacingRestoreIT {
 
     /** Returns the ID of a replacement whose safety backup has its snapshots, and uploads until it is resumed. */
     private static String startThrottledReplace(String keyspace) {
-        String backupId = createAndBackUpItems(cluster, keyspace, 2);
+        String backupId = createAndBackUpBaseItems(cluster, keyspace, 2);
         SafetyBackups.throttleUploads(cluster, keyspace);
         String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
         SafetyBackups.awaitSnapshots(cluster, 2);
@@ -76,7 +76,7 @@ class RacingRestoreIT {
 
     @Test
     void replaceFillsTheReplicasOfAReplicationThatChangedDuringTheDownload() throws IOException {
-        String backupId = createAndBackUpItems(cluster, "widened", 1);
+        String backupId = createAndBackUpBaseItems(cluster, "widened", 1);
         String restoreId;
         try (Closeable outage = blockDownloads(FIXTURE, cluster)) {
             restoreId = startRestore(cluster, backupId, "--replace", "--yes");
@@ -91,7 +91,7 @@ class RacingRestoreIT {
 
     @Test
     void everyWriteAcknowledgedDuringAReplaceIsInTheTableOrTheSafetyBackup() {
-        String backupId = createAndBackUpItems(cluster, "busy", 2);
+        String backupId = createAndBackUpBaseItems(cluster, "busy", 2);
         CompletableFuture<CommandResult> restore =
                 cluster.getCli().runAsync("restore", backupId, "--replace", "--yes", "--json");
         Set<Integer> acknowledgedKeys = new HashSet<>();
@@ -227,7 +227,7 @@ class RacingRestoreIT {
 
     @Test
     void successorUnblocksTheWritesOfAReplaceThatWasCancelledBeforeTheDrop() {
-        String backupId = createAndBackUpItems(cluster, "blocked", 2);
+        String backupId = createAndBackUpBaseItems(cluster, "blocked", 2);
         String selectTriggers = "SELECT trigger_name FROM system_schema.triggers WHERE keyspace_name = 'blocked'";
         cluster.getNode(2).blockLogReplication();
         String restoreId = startRestore(cluster, backupId, "--replace", "--yes");
@@ -257,7 +257,7 @@ class RacingRestoreIT {
 
     @Test
     void replaceThatEndsAfterTheDropNamesTheCommandThatUndoesIt() {
-        String backupId = createAndBackUpItems(cluster, "undone", 2);
+        String backupId = createAndBackUpBaseItems(cluster, "undone", 2);
         cluster.executeCql("INSERT INTO undone.items (k, v) VALUES (-1, 0x01)");
         String selectComment = "SELECT comment FROM system_schema.tables WHERE keyspace_name = 'undone'";
         SafetyBackups.throttleUploads(cluster, "undone");
@@ -307,7 +307,7 @@ class RacingRestoreIT {
 
     @Test
     void truncationBetweenTheImportsOfTwoNodesFailsTheRestore() throws IOException {
-        String backupId = createAndBackUpItems(cluster, "emptied", 2);
+        String backupId = createAndBackUpBaseItems(cluster, "emptied", 2);
         cluster.executeCql("TRUNCATE emptied.items");
         String restoreId = startRestoreWithFault(FIXTURE, cluster, cluster.getAgent(2)::pause, backupId);
         Polling.waitUntil(
@@ -322,7 +322,7 @@ class RacingRestoreIT {
 
     @Test
     void dropOfOneTableBeforeTheImportDoesNotStopTheOthers() throws IOException {
-        Restores.createItems(cluster, "pair", 2);
+        Restores.createBaseItems(cluster, "pair", 2);
         cluster.executeDdl("CREATE TABLE pair.dropped (k int PRIMARY KEY)");
         cluster.executeCql("INSERT INTO pair.dropped (k) VALUES (1)");
         String restoreId = startRestoreWithFault(
@@ -341,7 +341,7 @@ class RacingRestoreIT {
     @Test
     void alteredAndTruncatedTablesDoNotStopTheOthers() throws IOException {
         List<String> failedTables = List.of("commented", "compacted", "unmarked", "truncated");
-        Restores.createItems(cluster, "several", 2);
+        Restores.createBaseItems(cluster, "several", 2);
         for (String table : failedTables) {
             cluster.executeDdl("CREATE TABLE several." + table + " (k int PRIMARY KEY)");
             cluster.executeCql("INSERT INTO several." + table + " (k) VALUES (1)");
@@ -378,7 +378,7 @@ class RacingRestoreIT {
 
     @Test
     void turningCompactionOnBeforeTheImportFailsTheRestore() throws IOException {
-        String backupId = createAndBackUpItems(cluster, "compacted", 2);
+        String backupId = createAndBackUpBaseItems(cluster, "compacted", 2);
         String restoreId = startRestoreWithFault(
                 FIXTURE,
                 cluster,

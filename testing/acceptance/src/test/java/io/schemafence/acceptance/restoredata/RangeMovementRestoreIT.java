@@ -4,7 +4,7 @@ import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
 import static io.schemafence.acceptance.restoredata.Restores.blockDownloads;
-import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.startRestore;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +28,7 @@ class RangeMovementRestoreIT {
     void nodesThatGainRangesGetTheRestoredRows() throws IOException {
         TestCluster cluster = FIXTURE.startCluster(
                 settings -> settings.rackCount(1).cmsCount(1).configureNodes(Restores::isolateReplicas));
-        String backupId = createAndBackUpItems(cluster, "saved", 3);
+        String backupId = createAndBackUpBaseItems(cluster, "saved", 3);
         // This node streams its ranges, and then stays in the middle of its join.
         CassandraNode node = cluster.addNode(cluster.describeNode(4)
                 .putYaml("auto_bootstrap", true)

@@ -50,6 +50,17 @@ final class Restores {
         cluster.getRunningNodes().forEach(node -> node.flushTables(keyspace));
     }
 
+    /** Like {@link #createItems}, but backups have the rows in a base, whose download {@link #blockDownloads} can prevent. */
+    static void createBaseItems(TestCluster cluster, String keyspace, int replicationFactor) {
+        createItems(cluster, keyspace, replicationFactor);
+        cluster.renewBases(keyspace + ".items");
+    }
+
+    static String createAndBackUpBaseItems(TestCluster cluster, String keyspace, int replicationFactor) {
+        createBaseItems(cluster, keyspace, replicationFactor);
+        return backUpKeyspace(cluster, keyspace);
+    }
+
     static String backUpKeyspace(TestCluster cluster, String keyspace) {
         return cluster.runJson("backup", "--include", keyspace + ".*").get("id").asText();
     }
@@ -132,7 +143,7 @@ final class Restores {
                 .all());
     }
 
-    /** Until the result is closed, no node can download a table of {@link #createAndBackUpItems}. */
+    /** Until the result is closed, no node can download a table of {@link #createBaseItems}. */
     static Closeable blockDownloads(AcceptanceFixture fixture, TestCluster cluster) throws IOException {
         byte[] firstValuePrefix = new byte[16];
         new Random(0).nextBytes(firstValuePrefix);
@@ -140,6 +151,8 @@ final class Restores {
         List<Path> packs = TableFiles.listFiles(cluster.getRepositoryDirectory().resolve("nodes")).stream()
                 // The temporary file of a running upload can vanish before it is read.
                 .filter(file -> !file.getFileName().toString().startsWith(".upload-"))
+                // A pack of the log also holds the index of its run, which planning reads.
+                .filter(file -> !file.toString().contains("/log-"))
                 .filter(file -> Bytes.indexOf(Unchecked.call(() -> Files.readAllBytes(file)), firstValuePrefix) >= 0)
                 .toList();
         assertThat(packs).isNotEmpty();

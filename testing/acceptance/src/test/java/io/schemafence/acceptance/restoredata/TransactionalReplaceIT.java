@@ -101,7 +101,7 @@ class TransactionalReplaceIT {
     /** Returns an ended restore, during whose import an index build has failed and then {@code afterFailure} has run. */
     private static JsonNode restoreWithFailedIndexBuild(String keyspace, Runnable afterFailure) throws IOException {
         String table = keyspace + ".orders";
-        Restores.createItems(cluster, keyspace, 1);
+        Restores.createBaseItems(cluster, keyspace, 1);
         cluster.executeDdl("CREATE TABLE " + table + " (k int PRIMARY KEY, v int) WITH transactional_mode = 'full'");
         String backupId = Restores.backUpKeyspace(cluster, keyspace);
         cluster.executeDdl("DROP TABLE " + keyspace + ".items");

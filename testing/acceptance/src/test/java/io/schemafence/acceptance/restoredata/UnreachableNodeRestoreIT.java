@@ -4,7 +4,7 @@ import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitNoPendingNodes;
 import static io.schemafence.acceptance.restoredata.Restores.awaitRestore;
-import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpItems;
+import static io.schemafence.acceptance.restoredata.Restores.createAndBackUpBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFault;
@@ -136,7 +136,7 @@ class UnreachableNodeRestoreIT {
 
     @Test
     void backupDoesNotCountAPendingNodeUntilItIsFilled() throws IOException {
-        String backupId = createAndBackUpItems(cluster, "counted", 3);
+        String backupId = createAndBackUpBaseItems(cluster, "counted", 3);
         cluster.executeCql("TRUNCATE counted.items");
         // A node accepts no stream while its last TRUNCATE may still be running on other nodes.
         cluster.getNode(3).runNodetool("settimeout", "truncate", "3600000").requireSuccess();
@@ -163,7 +163,7 @@ class UnreachableNodeRestoreIT {
     }
 
     private static String createAndBackUpPurgeableItems(String keyspace) {
-        Restores.createItems(cluster, keyspace, 3);
+        Restores.createBaseItems(cluster, keyspace, 3);
         cluster.executeDdl("ALTER TABLE " + keyspace + ".items WITH gc_grace_seconds = 0");
         return Restores.backUpKeyspace(cluster, keyspace);
     }

@@ -4,7 +4,7 @@ import static io.schemafence.acceptance.restoredata.Restores.assertCompleted;
 import static io.schemafence.acceptance.restoredata.Restores.awaitEnd;
 import static io.schemafence.acceptance.restoredata.Restores.awaitNoPendingNodes;
 import static io.schemafence.acceptance.restoredata.Restores.backUpKeyspace;
-import static io.schemafence.acceptance.restoredata.Restores.createItems;
+import static io.schemafence.acceptance.restoredata.Restores.createBaseItems;
 import static io.schemafence.acceptance.restoredata.Restores.readLocalKeys;
 import static io.schemafence.acceptance.restoredata.Restores.readProblems;
 import static io.schemafence.acceptance.restoredata.Restores.startRestoreWithFault;
@@ -250,7 +250,7 @@ class ViewRestoreIT {
 
     @Test
     void replaceLeavesNoBatchOfADroppedTable() {
-        createItems(cluster, "logged", 3);
+        Restores.createItems(cluster, "logged", 3);
         String backupId = Restores.backUpKeyspace(cluster, "logged");
         cluster.getNode(3).blockVerbs("MUTATION_REQ");
         cluster.getNode(4).blockVerbs("MUTATION_REQ");
@@ -269,7 +269,7 @@ class ViewRestoreIT {
 
     /** Creates the tables {@code items} and {@code people} and the view {@code by_city}, and returns their backup's ID. */
     private static String createAndBackUpPeople(String keyspace) {
-        createItems(cluster, keyspace, 3);
+        createBaseItems(cluster, keyspace, 3);
         cluster.executeDdl("CREATE TABLE " + keyspace + ".people (k int PRIMARY KEY, city int)");
         createView(keyspace);
         KEYS.forEach(key ->
