@@ -164,14 +164,13 @@ public final class ObjectAudit {
                 return UnusableObjects.newBuilder().addManifestKeys(manifestKey).build();
             }
         }
-        ReferencedObjects lost = inventory.selectLost(needed, true);
-        if (!lost.isEmpty()) {
-            return describeLoss(lost);
-        }
-        ReferencedObjects reported = new ReferencedObjects();
-        reported.addSeries(manifest.getUnusableObjects().getSeriesList());
-        inventory.removeFindings(reported);
-        return UnusableObjects.getDefaultInstance();
+        return describeLoss(inventory.selectLost(needed, true));
+    }
+
+    /** Stops reporting the findings that {@code manifest} has. Call it once a manager has recorded them. */
+    public void removeFindings(NodeManifest manifest) {
+        inventory.removeFindings(
+                ReferencedObjects.ofSeries(manifest.getUnusableObjects().getSeriesList()));
     }
 
     /** Returns those of {@code keys} that are known to be missing, archived or too short, or to have such a copy. */
@@ -179,7 +178,7 @@ public final class ObjectAudit {
         return inventory.selectIncomplete(keys);
     }
 
-    /** Returns the lost objects among {@code keys}, and the lost referenced objects that no audited manifest has reported. */
+    /** Returns the lost objects among {@code keys}, and the lost referenced objects that no manager has recorded. */
     public ReferencedObjects listFindings(ReferencedObjects keys) {
         ReferencedObjects findings = inventory.listFindings();
         findings.addAll(keys);

@@ -1,5 +1,6 @@
 package io.schemafence.agent.audit;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Ints;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ObjectListing;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 
 /**
@@ -26,13 +28,14 @@ final class ObjectInventory {
     /** Follows the writes of earlier processes, which have sequence 0, and precedes those of this one. */
     static final long INITIAL_SEQUENCE = 1;
 
-    /** A series that no upload has needed during this many passes is forgotten. */
+    /** Passes cover a key for this many passes after its last reference, which spans hourly backups. A series is forgotten as long after its last use. */
     private static final int MAX_UNUSED_PASS_COUNT = 6;
 
     private final Map<String, SeriesState> seriesByPrefix = new HashMap<>();
     private final Map<String, Long> witnessSequences = new HashMap<>();
     private ReferencedObjects latestReferences = new ReferencedObjects();
     private ReferencedObjects recentReferences = new ReferencedObjects();
+    private final Queue<ReferencedObjects> earlierReferences = EvictingQueue.create(MAX_UNUSED_PASS_COUNT);
     private ReferencedObjects passReferences = new ReferencedObjects();
     private ReferencedObjects findings = new ReferencedObjects();
     private long sequence = INITIAL_SEQUENCE;
@@ -202,13 +205,16 @@ final class ObjectInventory {
         recentReferences.addAll(keys);
     }
 
-    /** Returns the keys that were referenced since the previous pass began, or else the latest ones. */
+    /** Returns the keys of a pass: the latest and the recent references. Any other verified object must be listed before its next use. */
     synchronized ReferencedObjects beginPass() {
         passNumber++;
-        passReferences = recentReferences;
-        passReferences.addAll(latestReferences);
+        earlierReferences.add(recentReferences);
         recentReferences = new ReferencedObjects();
+        passReferences = ReferencedObjects.unite(earlierReferences);
+        passReferences.addAll(latestReferences);
         seriesByPrefix.values().removeIf(series -> passNumber - series.lastUsePassNumber > MAX_UNUSED_PASS_COUNT);
+        seriesByPrefix.forEach((stored, series) ->
+                series.expireObjects(passReferences.copyNumbers(MetadataCopies.getOriginalKey(stored))));
         return passReferences;
     }
 

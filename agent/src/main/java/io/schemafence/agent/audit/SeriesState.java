@@ -69,6 +69,14 @@ final class SeriesState {
         expectedSizes[number] = Math.max(expectedSizes[number], size);
     }
 
+    /** Makes the verified objects unknown, except {@code retained}. */
+    void expireObjects(BitSet retained) {
+        BitSet expired = (BitSet) verified.clone();
+        expired.andNot(retained);
+        known.andNot(expired);
+        verified.andNot(expired);
+    }
+
     /** Returns whether this shows for the first time that the object is too short. */
     boolean expectSize(int number, int size) {
         ensureCapacity(number);

@@ -44,12 +44,13 @@ final class ManifestAuditor {
         CompletableFuture<List<String>> lostRoots = CompletableFuture.supplyAsync(
                 () -> LostObjects.findLostKeys(store, List.of(request.getRootKey())), executor);
         return AuditResponse.newBuilder()
-                .setLostObjects(findLostObjects(request.getManifest()))
+                .setLostObjects(findLostObjects(request))
                 .setLacksRoot(!lostRoots.join().isEmpty())
                 .build();
     }
 
-    private UnusableObjects findLostObjects(BlobReference reference) {
+    private UnusableObjects findLostObjects(AuditRequest request) {
+        BlobReference reference = request.getManifest();
         NodeManifest manifest = writtenManifests.getIfPresent(reference);
         try {
             manifest = manifest == null ? NodeManifests.read(store, reference) : manifest;
@@ -57,6 +58,10 @@ final class ManifestAuditor {
             return UnusableObjects.newBuilder()
                     .addManifestKeys(reference.getKey())
                     .build();
+        }
+        // A manager records a manifest's findings before it writes the root. An earlier audit names no root.
+        if (!request.getRootKey().equals(reference.getKey())) {
+            audit.removeFindings(manifest);
         }
         return audit.auditManifest(reference.getKey(), manifest);
     }

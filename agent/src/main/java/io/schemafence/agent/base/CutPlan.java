@@ -68,8 +68,8 @@ final class CutPlan implements SnapshotPlan {
         lease = context.bases().leaseBases();
         SavedState state = lease.getState();
         finalState = lease::getState;
-        reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, lease.listObjects()));
         offered = isLogPinned ? lease.selectUsableBases(pinnedObjects) : state.discardAllBases();
+        reuseIndex = context.executor().submit(() -> context.uploader().loadReuseIndex(scope, lease.listObjects()));
         refresher.suspendRefreshes();
     }
 

@@ -81,8 +81,8 @@ final class RefreshTask {
         deadlines.setDueTables(dueIds, nowNanos, RefreshPolicy.computeUploadTimeout(kind, maxAge));
         List<TableId> readyIds = new ArrayList<>(backoff.selectReadyTables(dueIds, nowNanos));
         List<TableId> batch = batches.selectBatch(readyIds);
-        Duration timeout = deadlines.computeBatchTimeout(
-                batch, tableId -> survey.state().getTable(tableId).getSize(), nowNanos);
+        Duration timeout =
+                deadlines.computeBatchTimeout(batch, tableId -> survey.state().getTableSize(tableId), nowNanos);
         if (storeBatch(batch, timeout, PinnedSnapshot.getDefaultInstance()).isEmpty()) {
             return survey.computePollInterval(kind);
         }

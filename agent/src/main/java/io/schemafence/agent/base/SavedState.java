@@ -41,7 +41,12 @@ import org.jspecify.annotations.Nullable;
 record SavedState(String logId, EntrySet entries) {
     static final SavedState EMPTY = new SavedState("", EntrySet.EMPTY);
 
-    SavedTable getTable(TableId tableId) {
+    /** The first call for a state costs a step for each entry. */
+    long getTableSize(TableId tableId) {
+        return entries.getTableSize(tableId);
+    }
+
+    private SavedTable getTable(TableId tableId) {
         return new SavedTable(entries.streamEntries(tableId).collect(Collectors.toSet()));
     }
 

@@ -32,8 +32,4 @@ record SavedTable(Set<StoredEntry> entries) {
     private Set<Fingerprint> listFingerprints() {
         return entries.stream().map(entry -> entry.getSummary().fingerprint()).collect(Collectors.toSet());
     }
-
-    long getSize() {
-        return entries.stream().mapToLong(entry -> entry.getSummary().size()).sum();
-    }
 }

@@ -80,15 +80,14 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
     /** Returns the tables whose valid base is due for renewal, oldest first. */
     List<TableId> listDueTables(Map<TableId, Long> logBytes, Duration maxAge) {
         Map<TableId, TableBase> bases = listValidBases();
-        Set<TableId> fragmentedIds = RefreshPolicy.selectFragmentedTables(
-                bases, tableId -> state.getTable(tableId).getSize());
+        Set<TableId> fragmentedIds =
+                RefreshPolicy.selectFragmentedTables(bases, tableId -> state.getTableSize(tableId));
         return bases.entrySet().stream()
                 .filter(base -> fragmentedIds.contains(base.getKey())
                         || RefreshPolicy.isOld(base.getKey(), base.getValue(), getNanos(), maxAge)
                         || (logBytes.containsKey(base.getKey())
                                 && RefreshPolicy.isLogLarge(
-                                        logBytes.get(base.getKey()),
-                                        state.getTable(base.getKey()).getSize())))
+                                        logBytes.get(base.getKey()), state.getTableSize(base.getKey()))))
                 .sorted(Comparator.comparingLong(base -> base.getValue().getReplayFrom()))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -1,6 +1,8 @@
 package io.schemafence.agent.reuse;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.agent.source.Fingerprint;
@@ -10,6 +12,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +40,9 @@ public final class EntrySet {
 
     /** None is empty. */
     private final ImmutableMap<Segment, SegmentSelection> selections;
+
+    private final Supplier<Map<TableId, Long>> tableSizes = Suppliers.memoize(this::sumTableSizes);
+    private final Supplier<Set<TableId>> tablesWithoutBase = Suppliers.memoize(this::collectTablesWithoutBase);
 
     private EntrySet(ImmutableMap<Segment, SegmentSelection> selections) {
         this.selections = selections;
@@ -168,10 +175,12 @@ public final class EntrySet {
 
     /** Returns the tables that have entries and no base. */
     public Set<TableId> listTablesWithoutBase() {
-        Set<TableId> tableIds = new HashSet<>();
-        selections.values().forEach(selection -> tableIds.addAll(selection.listTablesWithoutBase()));
-        tableIds.removeIf(tableId -> findBase(tableId).isPresent());
-        return tableIds;
+        return tablesWithoutBase.get();
+    }
+
+    /** Returns the sum of the sizes of a table's files. The first call takes a step for each entry. */
+    public long getTableSize(TableId tableId) {
+        return tableSizes.get().getOrDefault(tableId, 0L);
     }
 
     public int countBases() {
@@ -253,6 +262,32 @@ public final class EntrySet {
         return selections.hashCode();
     }
 
+    private Map<TableId, Long> sumTableSizes() {
+        return streamEntries()
+                .collect(Collectors.groupingBy(
+                        StoredEntry::getTableId,
+                        Collectors.summingLong(entry -> entry.segment().getEntrySize(entry.index()))));
+    }
+
+    /** Searches the segments with the most bases first, which usually takes one lookup for each table. */
+    private Set<TableId> collectTablesWithoutBase() {
+        List<SegmentSelection> withBases = selections.values().stream()
+                .filter(selection -> selection.getBases().count() > 0)
+                .sorted(Comparator.comparingInt(
+                        selection -> -selection.getBases().count()))
+                .toList();
+        Set<TableId> tableIds = new HashSet<>();
+        for (SegmentSelection selection : selections.values()) {
+            for (TableId tableId : selection.listTablesWithoutBase()) {
+                if (!Iterables.any(
+                        withBases, other -> other.getSegment().findBaseEntry(tableId, other.getEntries()) >= 0)) {
+                    tableIds.add(tableId);
+                }
+            }
+        }
+        return Collections.unmodifiableSet(tableIds);
+    }
+
     private Stream<SegmentSelection.Totals> streamTotals() {
         return selections.values().stream().map(SegmentSelection::getTotals);
     }
@@ -268,7 +303,7 @@ public final class EntrySet {
         return Optional.empty();
     }
 
-    /** Applies {@code change} to a copy of each segment's bitmap. */
+    /** Applies {@code change} to a copy of each segment's bitmap. Without a difference, returns this set with its caches. */
     private EntrySet changeSelections(BiConsumer<SegmentSelection, BitSet> change) {
         ImmutableMap.Builder<Segment, SegmentSelection> changed = ImmutableMap.builder();
         selections.forEach((segment, selection) -> {
@@ -278,7 +313,8 @@ public final class EntrySet {
                 changed.put(segment, selection.hasEntries(entries) ? selection : segment.selectEntries(entries));
             }
         });
-        return new EntrySet(changed.buildOrThrow());
+        EntrySet result = new EntrySet(changed.buildOrThrow());
+        return result.equals(this) ? this : result;
     }
 
     private static BitSet findEntriesOfTables(Segment segment, Set<TableId> tableIds) {

@@ -93,6 +93,10 @@ public final class Segment {
         return Extents.getEndOffset(index);
     }
 
+    long getEntrySize(int entry) {
+        return sizes[entry];
+    }
+
     EntrySummary getSummary(int entry) {
         return new EntrySummary(
                 new Fingerprint(fingerprintHighs[entry], fingerprintLows[entry]),

@@ -21,18 +21,22 @@ import java.util.function.UnaryOperator;
 final class SegmentMerger {
     static final int BATCH_SIZE = 1024;
 
+    /** A backup or point waits for a merge, so a cut leaves that to the next refresh unless it has this many small segments. */
+    private static final int MAX_SMALL_SEGMENTS_OF_CUT = 4 * RepackPolicy.MAX_SMALL_SEGMENTS;
+
     private SegmentMerger() {}
 
     /** Returns the positions that {@code entries} have afterwards. No file is uploaded again. */
     static EntrySet mergeSegments(
             EntrySet entries,
+            boolean isCut,
             ReuseIndex reuseIndex,
             SegmentCache segmentCache,
             CopyAdoption adoption,
             SegmentSink sink) {
         return rewriteEntries(
                 entries,
-                entries.selectSegments(selectSegments(entries, reuseIndex))
+                entries.selectSegments(selectSegments(entries, isCut, reuseIndex))
                         .unite(adoption.selectAffectedEntries(entries)),
                 adoption::relocateEntry,
                 segmentCache,
@@ -57,7 +61,7 @@ final class SegmentMerger {
         return entries.subtract(moved).unite(sink.getStoredEntries());
     }
 
-    private static Set<Segment> selectSegments(EntrySet entries, ReuseIndex reuseIndex) {
+    private static Set<Segment> selectSegments(EntrySet entries, boolean isCut, ReuseIndex reuseIndex) {
         Set<Segment> selected = new HashSet<>();
         List<RepackPolicy.Occupancy<Segment>> present = new ArrayList<>();
         entries.countEntriesBySegment().forEach((segment, liveCount) -> {
@@ -68,7 +72,12 @@ final class SegmentMerger {
                 selected.add(segment);
             }
         });
-        selected.addAll(RepackPolicy.selectSegments(present));
+        long smallCount = present.stream()
+                .filter(segment -> segment.size() < RepackPolicy.SMALL_SEGMENT_BYTES)
+                .count();
+        if (!isCut || smallCount > MAX_SMALL_SEGMENTS_OF_CUT) {
+            selected.addAll(RepackPolicy.selectSegments(present));
+        }
         return selected;
     }
 }

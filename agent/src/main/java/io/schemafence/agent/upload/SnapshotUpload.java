@@ -74,6 +74,7 @@ final class SnapshotUpload implements EntryUploader.Listener {
             workers.submitTask(reader -> newEntries.flush());
             EntrySet unchangedEntries = SegmentMerger.mergeSegments(
                     changes.unchanged(),
+                    !scope.isRefresh() && baseEntries.reused().countBases() > 0,
                     reuseIndex,
                     resources.segmentCache(),
                     adoption,

@@ -83,6 +83,7 @@ final class AuditFixture implements AutoCloseable {
 
     /** Returns the keys that the audit reports as lost. */
     List<String> auditManifest(Manifest manifest) {
+        audit.removeFindings(manifest.content());
         UnusableObjects lost = audit.auditManifest(manifest.key(), manifest.content());
         return Stream.concat(
                         lost.getManifestKeysList().stream(),

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with five directories of packs that an audited point needs. */
 class ObjectAuditTest {
@@ -175,6 +176,22 @@ class ObjectAuditTest {
         assertThat(fixture.listFindings()).containsExactly(lostKey);
         assertThat(fixture.audit.hasUnknownObjects(ReferencedObjects.ofKeys(keys)))
                 .isFalse();
+    }
+
+    /** As with the tables of one schedule, which the points and other schedules do not need. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 120, 180, 240, 600})
+    void keyThatOnlyRareBackupsNeedIsNotTrustedBeyondOnePass(int intervalMinutes) {
+        List<String> frequentKeys = keys.subList(1, keys.size());
+        for (int minutes = 0; minutes < intervalMinutes; minutes += 10) {
+            if (minutes == intervalMinutes - MAX_DETECTION_TIME.toMinutes()) {
+                store.delete(List.of(keys.get(0)));
+            }
+            fixture.takePoint(frequentKeys);
+            fixture.runPasses(Duration.ofMinutes(10));
+        }
+
+        assertThat(fixture.takePoint(keys)).containsExactly(keys.get(0));
     }
 
     @Test

@@ -40,6 +40,18 @@ class AddedSstablesTest {
     }
 
     @Test
+    void cutsMergeSegmentsOnlyIfNoRefreshDoes() throws Exception {
+        List<Integer> segmentCounts = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            fixture.node.second.streamRow();
+            segmentCounts.add(fixture.backUp().manifest().getSegmentsCount());
+        }
+
+        assertThat(segmentCounts.subList(0, 20)).isSorted();
+        assertThat(segmentCounts).allMatch(count -> count < 28);
+    }
+
+    @Test
     void cutUploadsAnAddedSstableOnce() throws Exception {
         assertExtended(fixture.backUp(), 1);
 

@@ -3,6 +3,7 @@ package io.schemafence.agent.reuse;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.schemafence.agent.source.Fingerprint;
 import io.schemafence.protocol.format.BlobReference;
@@ -143,6 +144,11 @@ class EntrySetTest {
     private void checkLookups(EntrySet set, Set<StoredEntry> expected) {
         Set<TableId> idsWithBase =
                 collectTableIds(Sets.filter(expected, entry -> getContent(entry).hasBase()));
+        assertThat(Maps.toMap(collectTableIds(expected), set::getTableSize))
+                .isEqualTo(expected.stream()
+                        .collect(Collectors.groupingBy(
+                                this::getTableId,
+                                Collectors.summingLong(entry -> DataEntries.getSize(getContent(entry))))));
         assertThat(set.listTablesWithoutBase()).isEqualTo(Sets.difference(collectTableIds(expected), idsWithBase));
         contents.forEach((entry, content) -> {
             EntrySummary summary = EntrySummary.of(content);

@@ -63,9 +63,13 @@ public final class ContinuousBackups {
 
     private ContinuousBackups() {}
 
-    /** What one node's manifest holds of a table. {@code logEntries} are those of the runs that end after its base. */
+    /** What one node's manifest holds of a table. {@code logEntries} are those of the runs that end after its base, and {@code segmentKeys} hold the others. */
     public record StoredTable(
-            NodeManifest manifest, List<DataEntry> dataEntries, Optional<TableBase> base, List<DataEntry> logEntries) {
+            NodeManifest manifest,
+            List<DataEntry> dataEntries,
+            Optional<TableBase> base,
+            List<DataEntry> logEntries,
+            List<String> segmentKeys) {
         /** Returns the packs that hold the table's files and log. */
         public Set<String> listPackKeys() {
             return Stream.concat(dataEntries.stream(), logEntries.stream())
@@ -267,7 +271,12 @@ public final class ContinuousBackups {
                 nodeManifest,
                 entries.stream().filter(entry -> !entry.hasBase()).toList(),
                 base,
-                readEntries(store, runs, tableId));
+                readEntries(store, runs, tableId),
+                nodeManifest.getSegmentsList().stream()
+                        .filter(segment ->
+                                !readEntries(store, Stream.of(segment), tableId).isEmpty())
+                        .map(segment -> segment.getIndex().getKey())
+                        .toList());
     }
 
     private static List<DataEntry> readEntries(ObjectStore store, Stream<SegmentReference> segments, TableId tableId) {

@@ -41,6 +41,8 @@ class LostObjectIT {
 
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
+    private static final String FILE_PACK_PATTERN = ".*/data-.*/pack-.*";
+
     private static TestCluster cluster;
     private static ObjectStore store;
 
@@ -94,11 +96,12 @@ class LostObjectIT {
             cluster.executeCql("INSERT INTO shop.events (k, v) VALUES (?, ?)", key, ByteBuffer.wrap(value));
         }
         cluster.runJson("rate-limit", "4MiB/s");
+        Set<String> earlierKeys = listKeys(FILE_PACK_PATTERN);
         String backupId = cluster.runJson("backup", "--detach").path("id").asText();
         store.delete(await("a pack of the backup")
                 .atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
-                .until(() -> listKeys(".*/" + backupId + "/.*/pack-.*"), keys -> !keys.isEmpty()));
+                .until(() -> Sets.difference(listKeys(FILE_PACK_PATTERN), earlierKeys), keys -> !keys.isEmpty()));
         cluster.runJson("rate-limit", "unlimited");
 
         await("the end of the backup")

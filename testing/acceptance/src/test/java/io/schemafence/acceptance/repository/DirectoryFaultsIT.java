@@ -68,7 +68,9 @@ class DirectoryFaultsIT {
         cluster.executeCql("INSERT INTO shop.orders (k) VALUES (1)");
         String backupId = ContinuousBackups.takeBackup(cluster);
         cluster.executeCql("INSERT INTO shop.orders (k) VALUES (2)");
-        for (String key : listKeys(".*/" + backupId + "/.*/pack-.*")) {
+        for (String key : ContinuousBackups.readTable(cluster, backupId, "shop.corrupt")
+                .get(0)
+                .listPackKeys()) {
             Path pack = cluster.getRepositoryDirectory().resolve(key);
             int offset = Bytes.indexOf(
                     Files.readAllBytes(pack), Arrays.copyOfRange(value, value.length / 2, value.length / 2 + 16));

@@ -10,6 +10,7 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.store.MetadataCopies;
 import io.schemafence.testkit.cluster.NodeSettings;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -319,6 +320,7 @@ class UnreadableReplicaIT {
         for (ContinuousBackups.StoredTable stored : ContinuousBackups.readTable(cluster, backupId, "shop." + table)) {
             if (stored.manifest().getHostId().equals(hostId.toBytes())) {
                 prefixes.addAll(stored.listPackKeys());
+                prefixes.addAll(stored.segmentKeys());
                 stored.manifest().getLogRunsList().stream()
                         .filter(run -> run.hasIndex())
                         .forEach(run -> prefixes.add(run.getIndex().getKey()));
@@ -326,7 +328,11 @@ class UnreadableReplicaIT {
         }
         List<Path> objects = TableFiles.listFiles(cluster.getRepositoryDirectory()).stream()
                 .filter(file -> file.getFileName().toString().startsWith(kind)
-                        && prefixes.stream().anyMatch(file.toString()::contains))
+                        && prefixes.stream()
+                                .anyMatch(prefix -> prefix.endsWith("/")
+                                        ? file.toString().contains(prefix)
+                                        : MetadataCopies.getOriginalKey(file.toString())
+                                                .endsWith(prefix)))
                 .toList();
         assertThat(objects).isNotEmpty();
         return objects;
