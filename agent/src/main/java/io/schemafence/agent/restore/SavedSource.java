@@ -125,7 +125,7 @@ final class SavedSource implements Closeable {
         return ownedRanges.computeIfAbsent(
                 keyspace,
                 unused -> rangeSets.intern(uncachedNodes
-                        .findReplicas(keyspace, TokenRanges.WHOLE_RING, Optional.of(hostId))
+                        .findReplicas(keyspace, TokenRanges.WHOLE_RING, Optional.empty())
                         .getOrDefault(hostId, ImmutableRangeSet.of())));
     }
 }
