@@ -1,5 +1,8 @@
 package io.schemafence.manager;
 
+import io.schemafence.repository.catalog.ControlEvents;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.schemafence.manager.backup.BackupDependencies;
 import io.schemafence.manager.backup.BackupService;
@@ -196,9 +199,14 @@ public final class Manager implements AutoCloseable {
         ClusterIdentity identity = cluster.discoverNodes().getIdentity();
         creationGuard.createRepository(repository);
         CatalogEvent adoption = restoreService.planAdoption(identity);
+        boolean isNewOwner = !repository.getCatalog().read().acceptsCluster(identity);
         CatalogState adopted = repository
                 .getCatalog()
                 .appendIfPresent(actor, state -> isApplied.test(state) ? Optional.empty() : Optional.of(adoption));
+        if (isNewOwner && requireNonNullElse(adopted.rateLimitBytesPerSecond(), 0L) > 0) {
+            // The former cluster's cap would slow this one's restore and first backup.
+            repository.getCatalog().append(actor, new ControlEvents.RateLimitChanged(null));
+        }
         retentionService.forgetFormerManagers(adopted);
         return adopted;
     }

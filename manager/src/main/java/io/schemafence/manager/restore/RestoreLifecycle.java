@@ -1,5 +1,8 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.protocol.error.AgentException;
+import io.schemafence.repository.catalog.RestorePhase;
+
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -48,6 +51,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     /** Long enough for the restart of a node with thousands of tables. */
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(15);
 
+private static final Duration RESUMPTION_DELAY = Duration.ofSeconds(5);
+
     private final Map<RestoreId, MemoryRestoreLog> readOnlyLogs = new ConcurrentHashMap<>();
     private final Map<RestoreId, RestoreProgress> localProgress = new ConcurrentHashMap<>();
     private final Map<RestoreId, TransferProgress> transfers = new ConcurrentHashMap<>();
@@ -94,9 +99,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     public void runRestore(RestoreLog log) throws InterruptedException {
         RestoreId id = log.getEntry().id();
         try {
-            if (log.getEntry().isRunning()) {
-                runProcedure(log);
-            }
+            boolean isInterrupted = true;
+            while (isInterrupted && log.getEntry().isRunning()) { isInterrupted = !runProcedure(log); }
             if (!log.getEntry().isReleased() && log.isOwned() && !log.getEntry().isRunning()) {
                 RestoreRelease.releaseTarget(awaitNodes(), log.getEntry());
                 log.recordRelease();
@@ -192,7 +196,8 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                 : restore.withUpdate(restore.lastUpdate(), progress, ByteString.EMPTY);
     }
 
-    private void runProcedure(RestoreLog log) throws InterruptedException {
+    /** Returns false if an outage of the target has outlasted the retries of a call, so that the procedure is to be resumed. */
+private boolean runProcedure(RestoreLog log) throws InterruptedException {
         RestoreId id = log.getEntry().id();
         LOGGER.info("Running {} from phase {}", id, log.getEntry().progress().phase());
         try {
@@ -209,8 +214,21 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
             log.recordEnd(result, null);
             LOGGER.info("Completed {}", id);
         } catch (RuntimeException e) {
+            boolean isOutage = e instanceof ClusterUnavailableException || (e instanceof AgentException failure && failure.getKind().isOutage());
+            if (isOutage && isWorthResuming(log.getEntry()) && log.isOwned()) {
+                LOGGER.warn("Resuming {} after: {}", id, e.getMessage());
+                LoopFutures.awaitDelay(new EventLoop(dependencies.taskQueues().get()), RESUMPTION_DELAY);
+                return false;
+            }
             handleFailure(log, e);
         }
+        return true;
+    }
+
+    /** Returns whether the restore has read from the store, and cannot be blocking writes, which only its end would release. */
+    private boolean isWorthResuming(RestoreEntry restore) {
+        RestoreProgress progress = addLocalProgress(restore).progress();
+        return progress.downloadedBytes() > 0 && (restore.scope().replacedTableCount() == 0 || !progress.phase().isBefore(RestorePhase.IMPORTING));
     }
 
     /** Waits out an outage of the whole cluster, because no manager would resume a read-only restore after it. */
@@ -233,7 +251,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
             throw new InterruptedException(failure.toString());
         }
         if (!log.isReadOnly()
-                && (StoreException.isRetryable(failure) || failure instanceof ClusterUnavailableException)) {
+                && (StoreException.isRetryable(failure) || (isDenial(failure) && isWorthResuming(log.getEntry())) || failure instanceof ClusterUnavailableException)) {
             throw failure;
         }
         if (!log.isOwned() || !log.getEntry().isRunning()) {
@@ -254,7 +272,9 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
                         : RestoreFailures.describeException(restore, failure));
     }
 
-    /** A failure to record the damage must not hide the restore's own result. */
+    private static boolean isDenial(RuntimeException failure) { return failure instanceof StoreException e && e.getKind() == StoreErrorKind.DENIED; }
+
+/** A failure to record the damage must not hide the restore's own result. */
     private void recordDamage(RestoreLog log, List<String> objectKeys) {
         try {
             if (!log.isReadOnly()) {

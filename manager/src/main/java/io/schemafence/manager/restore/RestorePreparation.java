@@ -1,5 +1,9 @@
 package io.schemafence.manager.restore;
 
+import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.verify.CopyScanner;
+
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
@@ -75,7 +79,8 @@ final class RestorePreparation {
     private final BackupReader reader;
     private final CatalogState catalog;
     private final boolean isOriginalRepository;
-    private final BackupEntry backup;
+    private final CopyScanner copy;
+private final BackupEntry backup;
     private final RootManifest root;
     private final TargetNodes nodes;
     private final SchemaClient schema;
@@ -93,7 +98,8 @@ final class RestorePreparation {
         this.reader = reader;
         this.catalog = catalog;
         isOriginalRepository = dependencies.catalog().isOriginal(catalog);
-        backup = findBackup(dependencies.store(), catalog, request);
+        copy = new CopyScanner(dependencies.store(), catalog);
+backup = findBackup(dependencies.store(), catalog, request);
         root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
         nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
         schema = new SchemaClient(nodes);
@@ -239,8 +245,11 @@ final class RestorePreparation {
     }
 
     private BackupEntry findBackup(ObjectStore store, CatalogState catalog, RestoreRequest request) {
+        boolean restoresRoles = request.hasOption(RestoreOption.ROLES);
+        TableSet selected = TableSet.of(request.toSelection());
+        List<TableSet> tables = restoresRoles ? List.of(selected, TableSet.of(SystemKeyspaces.AUTH + ".*")) : List.of(selected);
         ResolvedBackup resolved = BackupResolver.resolveBackup(
-                store, catalog, request.backup(), request.toSelection(), request.hasOption(RestoreOption.ROLES));
+                store, catalog, request.backup(), request.toSelection(), restoresRoles, source -> !isOriginalRepository && copy.lacksObjects(source, tables));
         resolved.warnings().forEach(findings::addWarning);
         BackupEntry backup = resolved.backup();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
@@ -258,7 +267,7 @@ final class RestorePreparation {
     }
 
     private RestoreSource readSource() throws InterruptedException {
-        BackupDamage damage = reader.readDamage(catalog, backup);
+        BackupDamage damage = isOriginalRepository ? reader.readDamage(catalog, backup) : copy.readDamage(backup);
         String choice = request.schemaFrom();
         if (choice == null) {
             return new RestoreSource(backup, root, reader.readProvenSchema(root, request.toSelection()), damage);

@@ -124,7 +124,9 @@ public final class DamageScanner {
         return damageById;
     }
 
-    Optional<Damage> findDamage(BlobReference root) {
+    BackupDamage readDamage(BlobReference root) { return scanBackup(root).damage(); }
+
+Optional<Damage> findDamage(BlobReference root) {
         ScannedBackup backup = scanBackup(root);
         return backup.damage().summarizeDamage(tableIds -> resolveNames(tableIds, backup.schema()));
     }

@@ -16,6 +16,9 @@ import java.util.TreeSet;
 public final class LoadReport {
     private static final int MAX_SKIPPED_REPLICA_COUNT = 20;
 
+/** Reports of missing rows matter more than those of replicas that others make up for. */
+private static final int MAX_MISSING_FILE_COUNT = 200;
+
     private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
     private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
     private final Set<String> damagedObjectKeys = new TreeSet<>();
@@ -84,9 +87,11 @@ public final class LoadReport {
         }
         importRejections.putAll(report.getImportRejectionsMap());
         damagedObjectKeys.addAll(report.getDamagedObjectKeysList());
-        report.getSkippedReplicasList().stream()
-                .limit(MAX_SKIPPED_REPLICA_COUNT - skippedReplicas.size())
-                .forEach(skippedReplicas::add);
+        for (SkippedReplica skipped : report.getSkippedReplicasList()) {
+            if (skippedReplicas.size() < (skipped.getRowsMissing() ? MAX_MISSING_FILE_COUNT : MAX_SKIPPED_REPLICA_COUNT)) {
+                skippedReplicas.add(skipped);
+            }
+        }
     }
 
     void addChange() {
