@@ -157,7 +157,7 @@ public final class Agent implements AutoCloseable {
                 prioritizeCalls(new NodeRestoreService(staging), priority),
                 new NodeSchemaService(plugin),
                 new NodeCatalogMarkService(settings.stateDirectory().resolve("catalog")),
-                new NodeReplicaFillService(plugin, staging::listPolledRestoreIds));
+                new NodeReplicaFillService(plugin, staging::describeUnfinishedRestores));
         resources.register(openPort(settings, settings.port(), plugin, tls.createServerCredentials(), services));
         backupService.startWarmUp(store, settings.stateDirectory().resolve("warm-up"));
     }

@@ -1,6 +1,5 @@
 package io.schemafence.manager;
 
-import io.schemafence.repository.catalog.ControlEvents;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -35,6 +34,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
+import io.schemafence.repository.catalog.ControlEvents;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.cleanup.Cleanup;

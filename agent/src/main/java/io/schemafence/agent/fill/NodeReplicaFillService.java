@@ -19,7 +19,6 @@ import io.schemafence.protocol.fill.WriteViewRowsRequest;
 import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.plugin.PluginClient;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 
 /** Passes the calls of replica_fill.proto to the plugin. */
@@ -27,11 +26,11 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
     private static final Duration PLUGIN_TIMEOUT = Duration.ofMinutes(1);
 
     private final PluginClient plugin;
-    private final Supplier<List<String>> polledRestoreIds;
+    private final Supplier<UnfinishedRestores> agentFields;
 
-    public NodeReplicaFillService(PluginClient plugin, Supplier<List<String>> polledRestoreIds) {
+    public NodeReplicaFillService(PluginClient plugin, Supplier<UnfinishedRestores> agentFields) {
         this.plugin = plugin;
-        this.polledRestoreIds = polledRestoreIds;
+        this.agentFields = agentFields;
     }
 
     @Override
@@ -59,7 +58,7 @@ public final class NodeReplicaFillService extends NodeReplicaFillGrpc.NodeReplic
         CallErrors.answerCall(
                 observer,
                 () -> plugin.call(FillMethods.LIST_UNFINISHED_RESTORES, request, PLUGIN_TIMEOUT).toBuilder()
-                        .addAllPolledRestoreIds(polledRestoreIds.get())
+                        .mergeFrom(agentFields.get())
                         .build());
     }
 

@@ -87,7 +87,7 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     @Override
     public void endRestore(EndRestoreRequest request, StreamObserver<Empty> observer) {
         CallErrors.answerCall(observer, () -> {
-            staging.endRestore(new RestoreId(request.getRestoreId()));
+            staging.endRestore(new RestoreId(request.getRestoreId()), request.getStagingKey());
             return Empty.getDefaultInstance();
         });
     }

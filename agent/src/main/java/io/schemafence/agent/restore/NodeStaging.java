@@ -19,10 +19,12 @@ import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.SizeRatios;
 import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.fill.UnfinishedRestores;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.PluginException;
+import io.schemafence.protocol.plugin.StagingTarget;
 import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.manifest.RootManifests;
@@ -34,7 +36,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -72,9 +73,13 @@ public final class NodeStaging implements Closeable {
 
     private final Map<RestoreId, RestoreJob> jobs = new ConcurrentHashMap<>();
     private final Map<RestoreId, SourceReader> readers = new HashMap<>();
+    private final Map<RestoreId, RestoreServices> servicesByRestore = new HashMap<>();
 
     /** By restore ID, the time since the last call, or since its directory was first seen. */
     private final Map<String, Stopwatch> idleTimes = new ConcurrentHashMap<>();
+
+    /** Measured at each change, because managers ask every few seconds. */
+    private volatile long keptBytes;
 
     /**
      * Starts no process yet.
@@ -131,8 +136,11 @@ public final class NodeStaging implements Closeable {
         StagingTargetRequest.Builder layouts = StagingTargetRequest.newBuilder();
         request.getAssignedRangesList()
                 .forEach(ranges -> layouts.addAssignedRangesBuilder().addAllRanges(ranges.getRangesList()));
+        StagingTarget target = plugin.getTarget(layouts.build());
+        KeptFiles kept = new KeptFiles(StagingDirectories.forTarget(target));
         return FreeSpace.newBuilder()
-                .setFreeBytes(DiskCapacity.computeFreeBytes(request, plugin.getTarget(layouts.build())))
+                .setFreeBytes(DiskCapacity.computeFreeBytes(request, target) + kept.sumBytes())
+                .setReusableBytes(kept.hasKey(request.getStagingKey()) ? kept.sumBytes() : 0)
                 .build();
     }
 
@@ -178,13 +186,18 @@ public final class NodeStaging implements Closeable {
                     findJob(restoreId).map(RestoreJob::getFailedAttemptCount).orElse(0));
             stopJob(restoreId);
             NodePlan plan = resolvePlan(request);
+            RestoreServices ownServices = servicesByRestore.computeIfAbsent(
+                    restoreId, unused -> services.withRateLimit(request.getRestoreBytesPerSecond()));
+            KeptFiles kept = new KeptFiles(plan.getDirectories());
+            kept.adoptFiles(restoreId, request.getStagingKey());
+            keptBytes = kept.sumBytes();
             if (request.getBatchesCount() > 0 && !readers.containsKey(restoreId)) {
                 plan.getDirectories().checkNotEnded(restoreId);
-                readers.put(restoreId, new SourceReader(restoreId, request, plan, services));
+                readers.put(restoreId, new SourceReader(restoreId, request, plan, ownServices));
             }
             jobs.put(
                     restoreId,
-                    new RestoreJob(request, plan, isolation, services, Optional.ofNullable(readers.get(restoreId))));
+                    new RestoreJob(request, plan, isolation, ownServices, Optional.ofNullable(readers.get(restoreId))));
         }
     }
 
@@ -201,16 +214,27 @@ public final class NodeStaging implements Closeable {
         return Optional.ofNullable(jobs.get(restoreId));
     }
 
-    /** Returns the restores for which a manager has asked within {@link #POLL_TIMEOUT}. */
-    public List<String> listPolledRestoreIds() {
-        return List.copyOf(
-                Maps.filterValues(idleTimes, idleTime -> idleTime.elapsed().compareTo(POLL_TIMEOUT) < 0)
-                        .keySet());
+    /** Returns the restores for which a manager has asked within {@link #POLL_TIMEOUT}, and the size of the kept files. */
+    public UnfinishedRestores describeUnfinishedRestores() {
+        return UnfinishedRestores.newBuilder()
+                .addAllPolledRestoreIds(Maps.filterValues(
+                                idleTimes, idleTime -> idleTime.elapsed().compareTo(POLL_TIMEOUT) < 0)
+                        .keySet())
+                .setKeptStagedBytes(keptBytes)
+                .build();
     }
 
-    synchronized void endRestore(RestoreId restoreId) throws IOException {
+    /** Keeps the staged files under {@code stagingKey}, unless that is empty. */
+    synchronized void endRestore(RestoreId restoreId, String stagingKey) throws IOException {
         stopRestore(restoreId);
-        StagingDirectories.forTarget(plugin.describeNode()).endRestore(restoreId);
+        StagingDirectories directories = StagingDirectories.forTarget(plugin.describeNode());
+        try {
+            KeptFiles kept = new KeptFiles(directories);
+            kept.keepFiles(restoreId, stagingKey);
+            keptBytes = kept.sumBytes();
+        } finally {
+            directories.endRestore(restoreId);
+        }
         idleTimes.remove(restoreId.value());
     }
 
@@ -237,6 +261,7 @@ public final class NodeStaging implements Closeable {
 
     private void stopRestore(RestoreId restoreId) throws IOException {
         stopJob(restoreId);
+        servicesByRestore.remove(restoreId);
         SourceReader reader = readers.remove(restoreId);
         if (reader != null) {
             reader.close();
@@ -266,6 +291,9 @@ public final class NodeStaging implements Closeable {
                     listRunningRestores().stream().map(RestoreId::value).collect(Collectors.toSet());
             StagingDirectories directories = StagingDirectories.forTarget(plugin.describeNode());
             directories.deleteUnusedFragments(running);
+            KeptFiles kept = new KeptFiles(directories);
+            kept.deleteExpiredFiles(Instant.now());
+            keptBytes = kept.sumBytes();
             directories.deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
         } catch (PluginException e) {
             LOG.debug("Cannot find the staging directories", e);

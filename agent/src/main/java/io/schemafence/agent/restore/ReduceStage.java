@@ -78,7 +78,7 @@ final class ReduceStage implements Closeable {
                 restoreId,
                 services.channels(),
                 health,
-                new DownloadPermits(services.resources().getThrottle()),
+                new DownloadPermits(services.resources().getThrottles()),
                 downloads,
                 peerBytes);
         for (PendingBatch batch : PendingBatch.resumeBatches(batches, stager)) {

@@ -66,7 +66,12 @@ final class RestoreJob implements Closeable {
         this.assignmentId = request.getAssignmentId();
         this.plan = plan;
         this.services = services;
-        area = new StagingArea(plan.getDirectories(), restoreId);
+        area = new StagingArea(
+                plan.getDirectories(),
+                restoreId,
+                request.getResumedTableIdsList().stream()
+                        .map(TableId::fromBytes)
+                        .collect(Collectors.toSet()));
         state = new TableTracker(
                 plan.tables().stream().map(PlannedTable::id).collect(Collectors.toSet()),
                 (table, release) -> executeStep(imports, () -> importTable(table, release)));

@@ -19,4 +19,19 @@ record RestoreServices(
         Executor manifestReaders,
         PeerListener listener,
         PeerChannels channels,
-        Semaphore prefetchPermits) {}
+        Semaphore prefetchPermits) {
+    /** Returns the services of one restore with its own cap, or 0 for none. */
+    RestoreServices withRateLimit(long bytesPerSecond) {
+        return bytesPerSecond == 0
+                ? this
+                : new RestoreServices(
+                        plugin,
+                        resources.withRateLimit(bytesPerSecond),
+                        governor,
+                        reservations,
+                        manifestReaders,
+                        listener,
+                        channels,
+                        prefetchPermits);
+    }
+}

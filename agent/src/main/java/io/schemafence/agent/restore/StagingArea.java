@@ -32,7 +32,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The staged SSTables of one restore, and the journal from which it resumes.
@@ -56,14 +58,22 @@ final class StagingArea implements Closeable {
     /** The target table into which an earlier attempt has imported the rows of {@code ranges}. */
     record Import(TableId targetId, ImmutableRangeSet<Long> ranges, long dataBytes) {}
 
-    /** Opens the area, and deletes the files of earlier attempts that the journal does not describe. */
-    StagingArea(StagingDirectories node, RestoreId restoreId) throws IOException {
+    /**
+     * Opens the area, and deletes the files of earlier attempts that the journal does not describe.
+     *
+     * @param resumedTableIds the target tables that still hold what an ended restore, whose files this one has taken over, imported
+     */
+    StagingArea(StagingDirectories node, RestoreId restoreId, Set<TableId> resumedTableIds) throws IOException {
         node.checkNotEnded(restoreId);
         Path journalFile = node.getJournal(restoreId);
         MoreFiles.createParentDirectories(journalFile);
         Path newJournalFile = journalFile.resolveSibling("journal.tmp");
         journal = Files.newOutputStream(newJournalFile);
-        Set<Path> retainedFiles = resumeRecords(journalFile);
+        boolean isAdopted = !Files.exists(journalFile);
+        Set<Path> retainedFiles = resumeRecords(
+                isAdopted ? node.getAdoptedJournal(restoreId) : journalFile,
+                targetId -> !isAdopted || resumedTableIds.contains(targetId),
+                path -> node.relocatePath(Path.of(path), restoreId).toString());
         retainedFiles.add(Files.move(newJournalFile, journalFile, StandardCopyOption.ATOMIC_MOVE));
         for (Path directory : node.getDirectories(restoreId)) {
             StagingDirectories.deleteFiles(directory, retainedFiles::contains);
@@ -157,8 +167,22 @@ final class StagingArea implements Closeable {
         record.writeDelimitedTo(journal);
     }
 
+    private static BuildResult relocateFiles(BuildResult result, UnaryOperator<String> relocation) {
+        BuildResult.Builder relocated = result.toBuilder();
+        relocated
+                .getSstablesBuilderList()
+                .forEach(sstable -> sstable.setDirectory(relocation.apply(sstable.getDirectory())));
+        if (result.hasDictionary()) {
+            relocated
+                    .getDictionaryBuilder()
+                    .setPath(relocation.apply(result.getDictionary().getPath()));
+        }
+        return relocated.build();
+    }
+
     /** Reads up to the first torn record, leaves out results whose files are not all there, and returns the others' files. */
-    private Set<Path> resumeRecords(Path journalFile) throws IOException {
+    private Set<Path> resumeRecords(
+            Path journalFile, Predicate<TableId> isImportValid, UnaryOperator<String> relocation) throws IOException {
         Set<Path> retainedFiles = new HashSet<>();
         Interner<ImmutableRangeSet<Long>> rangeSets = Interners.newStrongInterner();
         try (InputStream input = new BufferedInputStream(Files.newInputStream(journalFile))) {
@@ -166,8 +190,12 @@ final class StagingArea implements Closeable {
             while ((record = StagingRecord.parseDelimitedFrom(input)) != null
                     && record.getEventCase() != StagingRecord.EventCase.EVENT_NOT_SET) {
                 TableId tableId = TableId.fromBytes(record.getSourceTableId());
-                Map<Path, Long> files = SstableComponents.listFiles(record.getBuilt());
+                BuildResult result = relocateFiles(record.getBuilt(), relocation);
+                Map<Path, Long> files = SstableComponents.listFiles(result);
                 if (record.hasImportedTableId()) {
+                    if (!isImportValid.test(TableId.fromBytes(record.getImportedTableId()))) {
+                        continue;
+                    }
                     appendRecord(record);
                     resumedImports.put(
                             tableId,
@@ -183,7 +211,7 @@ final class StagingArea implements Closeable {
                 } else if (files.entrySet().stream()
                         .allMatch(file -> Files.exists(file.getKey())
                                 && file.getKey().toFile().length() == file.getValue())) {
-                    recordResult(tableId, record.getTaskName(), record.getBuilt());
+                    recordResult(tableId, record.getTaskName(), result);
                     retainedFiles.addAll(files.keySet());
                 }
             }

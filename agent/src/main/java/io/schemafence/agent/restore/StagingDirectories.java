@@ -67,6 +67,28 @@ record StagingDirectories(List<Path> dataDirectories) {
         return getDirectories(restoreId).get(0).resolve(JOURNAL_NAME);
     }
 
+    /** Returns the journal of the ended restore whose files {@code restoreId} has taken over. */
+    Path getAdoptedJournal(RestoreId restoreId) {
+        return getJournal(restoreId).resolveSibling("adopted-journal");
+    }
+
+    /** Returns where the files of an ended restore are kept, in the order of the data directories. */
+    List<Path> getKeptDirectories() {
+        return getParents("kept").stream()
+                .map(parent -> parent.resolve(UNCHECKED_NAME))
+                .toList();
+    }
+
+    /** Returns where the staged file or directory {@code path} is, once {@code restoreId} has taken over its restore's files. */
+    Path relocatePath(Path path, RestoreId restoreId) {
+        return getParents().stream()
+                .filter(parent -> path.startsWith(parent) && path.getNameCount() > parent.getNameCount() + 1)
+                .findFirst()
+                .map(parent -> parent.resolve(restoreId.value())
+                        .resolve(path.subpath(parent.getNameCount() + 1, path.getNameCount())))
+                .orElse(path);
+    }
+
     void checkNotEnded(RestoreId restoreId) {
         if (Files.exists(getEndMarker(restoreId.value()))) {
             throw new AgentException(AgentException.Kind.REFUSED, restoreId + " has already ended on this node");

@@ -97,7 +97,7 @@ public final class StagingPipeline implements Closeable {
         streams = new FileStreamServer(resources.getWorker().getSocketDirectory());
         loader = new ExtentLoader(
                 new PackReader(packs),
-                resources.getThrottle(),
+                resources.getThrottles(),
                 downloads,
                 () -> EXTENT_MEMORY_BYTES / resources.countPipelines(),
                 spillDirectory,

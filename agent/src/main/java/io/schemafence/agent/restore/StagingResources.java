@@ -3,22 +3,40 @@ package io.schemafence.agent.restore;
 import io.schemafence.agent.rate.Throttle;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.store.ObjectStore;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /** What all pipelines of a process share. Thread-safe. */
 public final class StagingResources {
     /** The buffers of this many fit in the agent's heap beside a backup. */
     private static final int MAX_PIPELINE_COUNT = 2;
 
-    private final Semaphore pipelines = new Semaphore(MAX_PIPELINE_COUNT, true);
+    private final Semaphore pipelines;
     private final ObjectStore store;
     private final SstableWorker worker;
-    private final Throttle throttle;
+    private final List<Throttle> throttles;
 
     public StagingResources(ObjectStore store, SstableWorker worker, Throttle throttle) {
+        this(new Semaphore(MAX_PIPELINE_COUNT, true), store, worker, List.of(throttle));
+    }
+
+    private StagingResources(Semaphore pipelines, ObjectStore store, SstableWorker worker, List<Throttle> throttles) {
+        this.pipelines = pipelines;
         this.store = store;
         this.worker = worker;
-        this.throttle = throttle;
+        this.throttles = throttles;
+    }
+
+    /** Returns the same resources, with a further cap on all downloads that use the result. */
+    StagingResources withRateLimit(long bytesPerSecond) {
+        Throttle cap = new Throttle();
+        cap.setRate((double) bytesPerSecond);
+        return new StagingResources(
+                pipelines,
+                store,
+                worker,
+                Stream.concat(Stream.of(cap), throttles.stream()).toList());
     }
 
     public ObjectStore getStore() {
@@ -29,8 +47,8 @@ public final class StagingResources {
         return worker;
     }
 
-    Throttle getThrottle() {
-        return throttle;
+    List<Throttle> getThrottles() {
+        return throttles;
     }
 
     /** Waits until one more restore may stage tables. */

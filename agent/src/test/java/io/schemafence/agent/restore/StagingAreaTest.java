@@ -17,9 +17,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StagingAreaTest {
     private static final RestoreId RESTORE_ID = new RestoreId("restore-20270108T020000Z-7f3a9c");
@@ -116,12 +119,62 @@ class StagingAreaTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "key, true, true, true",
+        "key, false, true, false",
+        "other, true, false, false",
+        "'', true, false, false"
+    })
+    void nextRestoreTakesOverFilesOnlyByKeyAndImportsOnlyOfResumedTables(
+            String key, boolean isResumed, boolean hasResult, boolean hasImport) throws IOException {
+        KeptFiles kept = keepOneResult();
+        RestoreId next = RestoreId.generate();
+
+        kept.adoptFiles(next, key);
+
+        assertThat(kept.sumBytes()).isZero();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            try (StagingArea area =
+                    new StagingArea(getDirectories(), next, isResumed ? Set.of(IMPORT.targetId()) : Set.of())) {
+                assertThat(area.findResult(SOURCE_ID, "task")
+                                .filter(result -> Files.exists(getDataFile(result)))
+                                .isPresent())
+                        .isEqualTo(hasResult);
+                assertThat(area.findImport(SOURCE_ID).isPresent()).isEqualTo(hasImport);
+            }
+        }
+    }
+
+    @Test
+    void keptFilesExpireAndNoLateCallOfTheirRestoreTakesThem() throws IOException {
+        KeptFiles kept = keepOneResult();
+
+        assertThatThrownBy(() -> kept.adoptFiles(RESTORE_ID, "key")).hasMessageContaining("has already ended");
+        kept.keepFiles(RESTORE_ID, "key");
+        kept.deleteExpiredFiles(Instant.now());
+        assertThat(kept.sumBytes()).isPositive();
+        kept.deleteExpiredFiles(Instant.now().plus(KeptFiles.RETENTION).plusSeconds(60));
+        assertThat(kept.sumBytes()).isZero();
+    }
+
+    private KeptFiles keepOneResult() throws IOException {
+        try (StagingArea area = openArea()) {
+            area.recordResult(SOURCE_ID, "task", writeSstable(area));
+            area.recordImport(SOURCE_ID, IMPORT);
+        }
+        KeptFiles kept = new KeptFiles(getDirectories());
+        kept.keepFiles(RESTORE_ID, "key");
+        getDirectories().endRestore(RESTORE_ID);
+        return kept;
+    }
+
     private StagingDirectories getDirectories() {
         return new StagingDirectories(List.of(dataDirectory));
     }
 
     private StagingArea openArea() throws IOException {
-        return new StagingArea(getDirectories(), RESTORE_ID);
+        return new StagingArea(getDirectories(), RESTORE_ID, Set.of());
     }
 
     private static BuildResult writeSstable(StagingArea area) throws IOException {

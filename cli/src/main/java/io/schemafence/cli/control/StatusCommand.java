@@ -81,6 +81,9 @@ final class StatusCommand extends Subcommand {
                 .addRow("Rate limit", RateLimitCommand.renderRate(repository.path("rate_limit_bytes_per_second")))
                 .addRow("CMS", status.path("nodes").isEmpty() ? "unknown" : renderCms(status.path("cms")));
         RecoveryWindowText.addRows(summary, status.path("recovery_window"));
+        if (status.path("kept_staged_bytes").asLong() > 0) {
+            summary.addRow("Kept for repeating a restore", Formats.formatBytes(status.path("kept_staged_bytes")));
+        }
         for (JsonNode manager : status.path("managers")) {
             summary.addRow(
                     "Manager",

@@ -193,7 +193,10 @@ final class ProgressTracker {
                 .flatMap(skipped -> plan.getTablesList().stream()
                         .filter(table -> table.getSourceId().equals(skipped.getSourceTableId()))
                         .map(table -> "Table " + TableName.of(table.getTarget())
-                                + (skipped.getRowsMissing() ? " lacks the rows of unreadable files" : " was restored without the files") + " of source node "
+                                + (skipped.getRowsMissing()
+                                        ? " lacks the rows of unreadable files"
+                                        : " was restored without the files")
+                                + " of source node "
                                 + HostId.fromBytes(skipped.getSourceHostId()) + ": " + skipped.getReason()))
                 .toList();
     }

@@ -36,7 +36,7 @@ final class RestoreFailures {
         return new Reason(
                 code,
                 cause + ". Tables whose comment starts with '[incomplete:' may lack rows, and their compaction is off:"
-                        + " restore them again with --replace, or drop them."
+                        + " repeat the command, restore them again with --replace, or drop them."
                         + describeDrops(restore, undroppedTables));
     }
 

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * @param blockedTables by restore, the tables whose writes it blocks
  * @param pendingNodes by restore, the addresses of the replicas that are still to be filled
  * @param fillErrors why they are not; empty, or starts with a separator
+ * @param keptStagedBytes what the reachable nodes keep for the repetition of a failed restore
  */
 public record RestoreHealth(
         List<RestoreEntry> running,
@@ -42,7 +43,9 @@ public record RestoreHealth(
         List<FailedReplacement> failedReplacements,
         Map<String, Set<String>> blockedTables,
         Map<RestoreId, List<String>> pendingNodes,
-        String fillErrors) {
+        String fillErrors,
+        long keptStagedBytes) {
+
     /** A restore that has dropped {@code tables}, which are still absent or incomplete. */
     public record FailedReplacement(RestoreId id, List<String> tables, BackupId safetyBackupId, String undoCommand) {}
 
@@ -106,7 +109,10 @@ public record RestoreHealth(
                                         table -> table.getKeyspace() + "." + table.getName(),
                                         toCollection(TreeSet::new)))),
                 pendingNodes,
-                fillErrors);
+                fillErrors,
+                listings.stream()
+                        .mapToLong(UnfinishedRestores::getKeptStagedBytes)
+                        .sum());
     }
 
     private static boolean isFailedReplacement(RestoreEntry restore) {

@@ -1,8 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.protocol.error.AgentException;
-import io.schemafence.repository.catalog.RestorePhase;
-
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -15,6 +12,7 @@ import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.ring.Ring;
+import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
@@ -29,8 +27,10 @@ import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreEvents;
 import io.schemafence.repository.catalog.RestoreNode;
+import io.schemafence.repository.catalog.RestorePhase;
 import io.schemafence.repository.catalog.RestoreProgress;
 import io.schemafence.repository.verify.DamageRecorder;
+import io.schemafence.store.StoreErrorKind;
 import io.schemafence.store.StoreException;
 import java.time.Clock;
 import java.time.Duration;
@@ -51,7 +51,7 @@ public final class RestoreLifecycle implements PendingNodeFiller.Restores {
     /** Long enough for the restart of a node with thousands of tables. */
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(15);
 
-private static final Duration RESUMPTION_DELAY = Duration.ofSeconds(5);
+    private static final Duration RESUMPTION_DELAY = Duration.ofSeconds(5);
 
     private final Map<RestoreId, MemoryRestoreLog> readOnlyLogs = new ConcurrentHashMap<>();
     private final Map<RestoreId, RestoreProgress> localProgress = new ConcurrentHashMap<>();
@@ -100,7 +100,9 @@ private static final Duration RESUMPTION_DELAY = Duration.ofSeconds(5);
         RestoreId id = log.getEntry().id();
         try {
             boolean isInterrupted = true;
-            while (isInterrupted && log.getEntry().isRunning()) { isInterrupted = !runProcedure(log); }
+            while (isInterrupted && log.getEntry().isRunning()) {
+                isInterrupted = !runProcedure(log);
+            }
             if (!log.getEntry().isReleased() && log.isOwned() && !log.getEntry().isRunning()) {
                 RestoreRelease.releaseTarget(awaitNodes(), log.getEntry());
                 log.recordRelease();
@@ -197,7 +199,7 @@ private static final Duration RESUMPTION_DELAY = Duration.ofSeconds(5);
     }
 
     /** Returns false if an outage of the target has outlasted the retries of a call, so that the procedure is to be resumed. */
-private boolean runProcedure(RestoreLog log) throws InterruptedException {
+    private boolean runProcedure(RestoreLog log) throws InterruptedException {
         RestoreId id = log.getEntry().id();
         LOGGER.info("Running {} from phase {}", id, log.getEntry().progress().phase());
         try {
@@ -214,7 +216,8 @@ private boolean runProcedure(RestoreLog log) throws InterruptedException {
             log.recordEnd(result, null);
             LOGGER.info("Completed {}", id);
         } catch (RuntimeException e) {
-            boolean isOutage = e instanceof ClusterUnavailableException || (e instanceof AgentException failure && failure.getKind().isOutage());
+            boolean isOutage = e instanceof ClusterUnavailableException
+                    || (e instanceof AgentException failure && failure.getKind().isOutage());
             if (isOutage && isWorthResuming(log.getEntry()) && log.isOwned()) {
                 LOGGER.warn("Resuming {} after: {}", id, e.getMessage());
                 LoopFutures.awaitDelay(new EventLoop(dependencies.taskQueues().get()), RESUMPTION_DELAY);
@@ -228,7 +231,9 @@ private boolean runProcedure(RestoreLog log) throws InterruptedException {
     /** Returns whether the restore has read from the store, and cannot be blocking writes, which only its end would release. */
     private boolean isWorthResuming(RestoreEntry restore) {
         RestoreProgress progress = addLocalProgress(restore).progress();
-        return progress.downloadedBytes() > 0 && (restore.scope().replacedTableCount() == 0 || !progress.phase().isBefore(RestorePhase.IMPORTING));
+        return progress.downloadedBytes() > 0
+                && (restore.scope().replacedTableCount() == 0
+                        || !progress.phase().isBefore(RestorePhase.IMPORTING));
     }
 
     /** Waits out an outage of the whole cluster, because no manager would resume a read-only restore after it. */
@@ -251,7 +256,9 @@ private boolean runProcedure(RestoreLog log) throws InterruptedException {
             throw new InterruptedException(failure.toString());
         }
         if (!log.isReadOnly()
-                && (StoreException.isRetryable(failure) || (isDenial(failure) && isWorthResuming(log.getEntry())) || failure instanceof ClusterUnavailableException)) {
+                && (StoreException.isRetryable(failure)
+                        || (isDenial(failure) && isWorthResuming(log.getEntry()))
+                        || failure instanceof ClusterUnavailableException)) {
             throw failure;
         }
         if (!log.isOwned() || !log.getEntry().isRunning()) {
@@ -272,9 +279,11 @@ private boolean runProcedure(RestoreLog log) throws InterruptedException {
                         : RestoreFailures.describeException(restore, failure));
     }
 
-    private static boolean isDenial(RuntimeException failure) { return failure instanceof StoreException e && e.getKind() == StoreErrorKind.DENIED; }
+    private static boolean isDenial(RuntimeException failure) {
+        return failure instanceof StoreException e && e.getKind() == StoreErrorKind.DENIED;
+    }
 
-/** A failure to record the damage must not hide the restore's own result. */
+    /** A failure to record the damage must not hide the restore's own result. */
     private void recordDamage(RestoreLog log, List<String> objectKeys) {
         try {
             if (!log.isReadOnly()) {

@@ -1,9 +1,5 @@
 package io.schemafence.manager.restore;
 
-import io.schemafence.protocol.selection.TableSet;
-import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.verify.CopyScanner;
-
 import static io.schemafence.manager.restore.plan.TablePlans.filterByAction;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,6 +10,7 @@ import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.estimate.ReplicaChecks;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
+import io.schemafence.manager.restore.plan.Repetition;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestorePlanner;
 import io.schemafence.manager.restore.plan.RestoreRequest;
@@ -39,11 +36,14 @@ import io.schemafence.protocol.format.TablePlan.Action;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.TruncationRecord;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -53,8 +53,10 @@ import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RestoreEntry;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.verify.BackupDamage;
+import io.schemafence.repository.verify.CopyScanner;
 import io.schemafence.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +82,7 @@ final class RestorePreparation {
     private final CatalogState catalog;
     private final boolean isOriginalRepository;
     private final CopyScanner copy;
-private final BackupEntry backup;
+    private final BackupEntry backup;
     private final RootManifest root;
     private final TargetNodes nodes;
     private final SchemaClient schema;
@@ -99,7 +101,7 @@ private final BackupEntry backup;
         this.catalog = catalog;
         isOriginalRepository = dependencies.catalog().isOriginal(catalog);
         copy = new CopyScanner(dependencies.store(), catalog);
-backup = findBackup(dependencies.store(), catalog, request);
+        backup = findBackup(dependencies.store(), catalog, request);
         root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
         nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
         schema = new SchemaClient(nodes);
@@ -118,9 +120,10 @@ backup = findBackup(dependencies.store(), catalog, request);
                 description.getRingList(),
                 view.getStates().stream().map(NodeState::getCassandraVersion).collect(toSet()),
                 selectIds(otherRestores, RestoreEntry::isRunning),
-                selectIds(otherRestores, restore -> !restore.isRunning()));
+                selectIds(otherRestores, restore -> !restore.isRunning()),
+                findRepetition(otherRestores, description.getSchema(), view));
         RestorePlan plan = StagingOptions.addOptions(
-                new RestorePlanner(id, request, target, findings).planRestore(source, selection), request);
+                new RestorePlanner(id, request, target, findings).planRestore(source, selection), request, selection);
         Epoch epoch = new Epoch(plan.getEpoch());
         offerCompleteRoles();
         CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
@@ -150,7 +153,13 @@ backup = findBackup(dependencies.store(), catalog, request);
                 ? replicaChecks.orElseThrow().finishChecks()
                 : ReplicaChecks.Result.EMPTY;
         plan = addDataPath(plan, replicas);
-        checkTablesAreEmpty(filterByAction(plan, Action.FILL), epoch, dryRun);
+        checkTablesAreEmpty(
+                filterByAction(plan, Action.FILL).stream()
+                        .filter(table -> !table.getKeepsImports())
+                        .toList(),
+                target.repetition(),
+                epoch,
+                dryRun);
         checkReplacementIsRecorded(plan, view.getIdentity());
         checkSafetyBackupIsPossible(plan, view.getIdentity());
         boolean readOnly = request.hasOption(RestoreOption.READ_ONLY) || !checkMayRecord(view.getIdentity());
@@ -197,6 +206,33 @@ backup = findBackup(dependencies.store(), catalog, request);
             builder.setOtherGuards(readOtherGuards(otherRestores));
         }
         return builder.build();
+    }
+
+    private Repetition findRepetition(List<RestoreEntry> otherRestores, ClusterSchema current, ClusterView view)
+            throws InterruptedException {
+        Set<String> hashes = request.computeEquivalentSha256s(backup.id());
+        Set<String> restoreIds = selectIds(
+                otherRestores,
+                restore -> restore.failure() != null
+                        && restore.backupId().equals(backup.id())
+                        && hashes.contains(restore.scope().requestSha256()));
+        if (request.hasOption(RestoreOption.REPLACE)
+                || current.getTablesList().stream()
+                        .noneMatch(table -> restoreIds.contains(table.getFillingRestoreId()))) {
+            return Repetition.NONE;
+        }
+        List<TableId> unmarkedIds = current.getTablesList().stream()
+                .filter(table -> table.getFillingRestoreId().isEmpty())
+                .map(table -> TableId.fromBytes(table.getId()))
+                .toList();
+        return new Repetition(
+                restoreIds,
+                view.getStates().stream()
+                        .flatMap(state -> state.getTruncationsList().stream())
+                        .map(TruncationRecord::getTableId)
+                        .collect(toSet()),
+                RestoreRecords.readTables(nodes, unmarkedIds, new Epoch(current.getEpoch()))
+                        .get(backup.id()));
     }
 
     private static RestorePlan addDataPath(RestorePlan plan, ReplicaChecks.Result replicas) {
@@ -247,9 +283,15 @@ backup = findBackup(dependencies.store(), catalog, request);
     private BackupEntry findBackup(ObjectStore store, CatalogState catalog, RestoreRequest request) {
         boolean restoresRoles = request.hasOption(RestoreOption.ROLES);
         TableSet selected = TableSet.of(request.toSelection());
-        List<TableSet> tables = restoresRoles ? List.of(selected, TableSet.of(SystemKeyspaces.AUTH + ".*")) : List.of(selected);
+        List<TableSet> tables =
+                restoresRoles ? List.of(selected, TableSet.of(SystemKeyspaces.AUTH + ".*")) : List.of(selected);
         ResolvedBackup resolved = BackupResolver.resolveBackup(
-                store, catalog, request.backup(), request.toSelection(), restoresRoles, source -> !isOriginalRepository && copy.lacksObjects(source, tables));
+                store,
+                catalog,
+                request.backup(),
+                request.toSelection(),
+                restoresRoles,
+                source -> !isOriginalRepository && copy.lacksObjects(source, tables));
         resolved.warnings().forEach(findings::addWarning);
         BackupEntry backup = resolved.backup();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
@@ -295,7 +337,8 @@ backup = findBackup(dependencies.store(), catalog, request);
     }
 
     /** An unreachable replica may have missed a {@code TRUNCATE}. Its counters would be added, and its deletions would hide rows. */
-    private void checkTablesAreEmpty(List<TablePlan> tables, Epoch epoch, boolean dryRun) throws InterruptedException {
+    private void checkTablesAreEmpty(List<TablePlan> tables, Repetition repetition, Epoch epoch, boolean dryRun)
+            throws InterruptedException {
         if (tables.isEmpty()) {
             return;
         }
@@ -319,7 +362,8 @@ backup = findBackup(dependencies.store(), catalog, request);
                 .collect(toSet());
         for (TablePlan table : tables) {
             TableName name = TableName.of(table.getTarget());
-            if (nonEmptyIds.contains(table.getTarget().getId())) {
+            if (nonEmptyIds.contains(table.getTarget().getId())
+                    && !repetition.restoreIds().contains(table.getPreviousRestoreId())) {
                 findings.addProblem("Table " + name + " holds data; use --replace or --rename");
             } else if (paxosIds.contains(table.getTarget().getId()) && !request.hasOption(RestoreOption.SCHEMA_ONLY)) {
                 findings.addProblem(

@@ -124,7 +124,7 @@ final class RestoreProcedure {
         }
         schema.unmarkTables();
         schema.createViewsOfKeptTables();
-        RestoreRelease.deleteStagedFiles(nodes, id);
+        RestoreRelease.endStaging(nodes, id, "");
         return progress.publishProgress(RestorePhase.FINISHED);
     }
 

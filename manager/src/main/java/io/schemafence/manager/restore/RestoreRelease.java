@@ -27,7 +27,8 @@ final class RestoreRelease {
     static void releaseTarget(TargetNodes nodes, RestoreEntry restore) throws InterruptedException {
         RestorePlan plan = restore.decodePlan();
         SchemaClient schema = new SchemaClient(nodes);
-        deleteStagedFiles(nodes, restore.id());
+        // Files that lack unreadable rows must not pass for complete ones.
+        endStaging(nodes, restore.id(), plan.getAllowIncomplete() ? "" : plan.getStagingKey());
         removeWriteBlock(nodes, restore);
         TargetSchema target = new TargetSchema(restore.id(), plan, nodes, new SchemaClient(nodes), () -> {});
         if (restore.progress().phase() == RestorePhase.CREATING_SCHEMA && !namesDroppedTables(restore)) {
@@ -82,10 +83,12 @@ final class RestoreRelease {
         }
     }
 
-    /** Stops the nodes' work. An agent that misses this deletes its staged files by itself later. */
-    static void deleteStagedFiles(TargetNodes nodes, RestoreId id) throws InterruptedException {
-        EndRestoreRequest request =
-                EndRestoreRequest.newBuilder().setRestoreId(id.value()).build();
+    /** Stops the nodes' work, and deletes the staged files unless they are kept under {@code stagingKey}. An agent that misses this deletes them later. */
+    static void endStaging(TargetNodes nodes, RestoreId id, String stagingKey) throws InterruptedException {
+        EndRestoreRequest request = EndRestoreRequest.newBuilder()
+                .setRestoreId(id.value())
+                .setStagingKey(stagingKey)
+                .build();
         nodes.tryNodes(
                 nodes.getAvailableNodes(),
                 (hostId, endpoint) -> nodes.getAgents().endRestore(endpoint, request));

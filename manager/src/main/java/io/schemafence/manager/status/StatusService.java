@@ -137,7 +137,9 @@ public final class StatusService {
         StoredFacts stored = readStoredFacts(storeCalls, problems);
         Optional<CatalogState> state = stored.state();
         CatalogState knownState = state.orElseGet(repository.getCatalog()::getCachedState);
-        Optional<ClusterView> view = inspectCluster(knownState, storeCalls, runsOnPeer, problems);
+        Optional<ClusterView> view = inspectCluster(problems);
+        long keptStagedBytes =
+                view.isPresent() ? checkRestores(view.get(), knownState, storeCalls, runsOnPeer, problems) : 0;
         boolean foreign = view.isPresent() && checkOwnership(knownState, view.get(), problems);
         // Another cluster's backups, settings and managers say nothing about this one.
         CatalogState ownState = foreign ? CatalogState.EMPTY : knownState;
@@ -193,7 +195,8 @@ public final class StatusService {
                 describeSchedules(ownState, now),
                 continuous,
                 stored.window(),
-                tasks);
+                tasks,
+                keptStagedBytes);
     }
 
     private StoredFacts readStoredFacts(TimedStoreCalls storeCalls, StatusProblems problems) {
@@ -307,9 +310,7 @@ public final class StatusService {
         }
     }
 
-    private Optional<ClusterView> inspectCluster(
-            CatalogState state, TimedStoreCalls storeCalls, Predicate<RestoreId> runsOnPeer, StatusProblems problems)
-            throws InterruptedException {
+    private Optional<ClusterView> inspectCluster(StatusProblems problems) throws InterruptedException {
         ClusterView view;
         try {
             view = cluster.discoverNodes(NODE_TIMEOUT);
@@ -325,15 +326,26 @@ public final class StatusService {
             findCertificateExpiry(node)
                     .ifPresent(expiry -> problems.checkCertificate("agent " + node.endpoint(), expiry));
         }
+        return Optional.of(view);
+    }
+
+    /** Returns the bytes that the nodes keep for the repetition of a failed restore. */
+    private long checkRestores(
+            ClusterView view,
+            CatalogState state,
+            TimedStoreCalls storeCalls,
+            Predicate<RestoreId> runsOnPeer,
+            StatusProblems problems)
+            throws InterruptedException {
         try {
-            problems.checkRestores(
-                    restoreCheck.checkRestores(
-                            view, state, () -> storeCalls.runCall(repository.getCatalog()::read), runsOnPeer),
-                    state);
+            RestoreHealth health = restoreCheck.checkRestores(
+                    view, state, () -> storeCalls.runCall(repository.getCatalog()::read), runsOnPeer);
+            problems.checkRestores(health, state);
+            return health.keptStagedBytes();
         } catch (RuntimeException e) {
             problems.addRestoreCheckFailure(e);
+            return 0;
         }
-        return Optional.of(view);
     }
 
     /** A connection keeps the certificate of its handshake, so that one counts only if the agent reports none. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether {@code problems} is empty
  * @param clusterName null if no agent answers
  * @param recoveryWindow null if the repository is unreachable or has no recovery point
+ * @param keptStagedBytes the files that the nodes keep for the repetition of a failed restore
  */
 public record SystemStatus(
         boolean healthy,
@@ -26,7 +27,8 @@ public record SystemStatus(
         List<ScheduleStatus> schedules,
         ContinuousStatus continuous,
         @Nullable RecoveryWindow recoveryWindow,
-        List<TaskStatus> tasks) {
+        List<TaskStatus> tasks,
+        long keptStagedBytes) {
 
     /** Something that needs an operator's attention. {@code code} is stable. */
     public record Problem(String code, String message, String remedy) {}

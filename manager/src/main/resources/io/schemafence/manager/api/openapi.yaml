@@ -619,6 +619,7 @@ components:
         continuous: {$ref: "#/components/schemas/ContinuousStatus"}
         recovery_window: {$ref: "#/components/schemas/RecoveryWindow"}
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskStatus"}}
+        kept_staged_bytes: {type: integer, format: int64, description: The files that nodes keep for the repetition of a failed restore}
     RecoveryWindow:
       type: [object, "null"]
       properties:

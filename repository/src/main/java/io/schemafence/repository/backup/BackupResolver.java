@@ -1,8 +1,6 @@
 package io.schemafence.repository.backup;
 
-import io.schemafence.repository.verify.DamageScanner;
 import com.google.common.collect.Streams;
-
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
@@ -20,6 +18,7 @@ import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.repository.verify.DamageScanner;
 import io.schemafence.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +74,8 @@ public final class BackupResolver {
     /** Like {@link #resolveBackup(CatalogState, String, TableSelection)}, but {@code name} can also stand for a recovery point. Only an ID selects a source that follows an unreleased loss of data. */
     public static ResolvedBackup resolveBackup(
             ObjectStore store, CatalogState state, String name, TableSelection selection) {
-        return resolveBackup(store, state, name, selection, false, backup -> false); }
+        return resolveBackup(store, state, name, selection, false, backup -> false);
+    }
 
     /**
      * With {@code restoresRoles}, a loss in {@code system_auth} counts too.
@@ -84,10 +84,19 @@ public final class BackupResolver {
      *     one of those, unless there is no other
      */
     public static ResolvedBackup resolveBackup(
-            ObjectStore store, CatalogState state, String name, TableSelection selection, boolean restoresRoles, Predicate<BackupEntry> lacksObjects) {
+            ObjectStore store,
+            CatalogState state,
+            String name,
+            TableSelection selection,
+            boolean restoresRoles,
+            Predicate<BackupEntry> lacksObjects) {
         ResolvedBackup newest = resolveSource(store, state, name, selection);
-        if (BackupId.isValid(name)) { return newest; }
-        ResolvedBackup resolved = lacksObjects.test(newest.backup()) ? skipPartialCopies(store, state, newest, selection, lacksObjects) : newest;
+        if (BackupId.isValid(name)) {
+            return newest;
+        }
+        ResolvedBackup resolved = lacksObjects.test(newest.backup())
+                ? skipPartialCopies(store, state, newest, selection, lacksObjects)
+                : newest;
         LossPoints lossPoints = new LossPoints(store, state);
         Predicate<String> isRequested = keyspace -> SystemKeyspaces.contains(keyspace)
                 ? restoresRoles && keyspace.equals(SystemKeyspaces.AUTH)
@@ -121,7 +130,11 @@ public final class BackupResolver {
     }
 
     private static ResolvedBackup skipPartialCopies(
-            ObjectStore store, CatalogState state, ResolvedBackup newest, TableSelection selection, Predicate<BackupEntry> lacksObjects) {
+            ObjectStore store,
+            CatalogState state,
+            ResolvedBackup newest,
+            TableSelection selection,
+            Predicate<BackupEntry> lacksObjects) {
         TableSet requested = TableSet.of(selection);
         BackupHistory history = new BackupHistory(state);
         BackupEntry partial = newest.backup();
@@ -130,16 +143,20 @@ public final class BackupResolver {
                         .dropWhile(point -> !point.id().equals(partial.id()))
                         .skip(1)
                         .map(point -> DamageScanner.addRecordedDamage(store, state, point))
-                        .filter(point -> point.damage() == null || !point.damage().mayAffect(requested))
+                        .filter(point ->
+                                point.damage() == null || !point.damage().mayAffect(requested))
                 : history.listNewestFirst().stream()
-                        .filter(backup -> backup.start().position() < partial.start().position()
-                                && backup.restoresTables(requested)
-                                && !lacksUnfinishedTable(store, state, backup, requested));
+                        .filter(backup ->
+                                backup.start().position() < partial.start().position()
+                                        && backup.restoresTables(requested)
+                                        && !lacksUnfinishedTable(store, state, backup, requested));
         return older.filter(source -> describeUnrestored(history, source).isEmpty() && !lacksObjects.test(source))
                 .findFirst()
-                .map(source -> new ResolvedBackup(source, List.of(
-                        (partial.id().isPoint() ? PointResolver.LATEST_POINT : BackupViews.LATEST) + " is " + source.id()
-                                + ". This copy of the repository lacks objects of the newer ones, up to " + partial.id())))
+                .map(source -> new ResolvedBackup(
+                        source,
+                        List.of((partial.id().isPoint() ? PointResolver.LATEST_POINT : BackupViews.LATEST) + " is "
+                                + source.id() + ". This copy of the repository lacks objects of the newer ones, up to "
+                                + partial.id())))
                 .orElse(newest);
     }
 

@@ -124,9 +124,11 @@ public final class DamageScanner {
         return damageById;
     }
 
-    BackupDamage readDamage(BlobReference root) { return scanBackup(root).damage(); }
+    BackupDamage readDamage(BlobReference root) {
+        return scanBackup(root).damage();
+    }
 
-Optional<Damage> findDamage(BlobReference root) {
+    Optional<Damage> findDamage(BlobReference root) {
         ScannedBackup backup = scanBackup(root);
         return backup.damage().summarizeDamage(tableIds -> resolveNames(tableIds, backup.schema()));
     }

@@ -254,8 +254,8 @@ class RecoveryRulesTest {
         BackupId withoutRoles = history.addHourly(Map.of());
 
         assertThat(resolveName("latest", TableSelection.ALL).backup().id()).isEqualTo(withoutRoles);
-        assertThatThrownBy(() ->
-                        BackupResolver.resolveBackup(history.getStore(), history.getState(), "latest", SHOP, true))
+        assertThatThrownBy(() -> BackupResolver.resolveBackup(
+                        history.getStore(), history.getState(), "latest", SHOP, true, source -> false))
                 .hasMessageContaining(last.value());
     }
 
@@ -305,8 +305,8 @@ class RecoveryRulesTest {
         Map.of("latest", backup, "latest-point", point).forEach((name, expectedId) -> {
             assertThat(resolveName(name, SHOP).backup().id()).isEqualTo(expectedId);
             assertThatThrownBy(() -> resolveName(name, BILLING)).hasMessageContaining("had been checked");
-            assertThatThrownBy(() ->
-                            BackupResolver.resolveBackup(history.getStore(), history.getState(), name, SHOP, true))
+            assertThatThrownBy(() -> BackupResolver.resolveBackup(
+                            history.getStore(), history.getState(), name, SHOP, true, source -> false))
                     .hasMessageContaining("had been checked");
         });
     }

@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore.stream;
 
 import io.schemafence.agent.rate.Throttle;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -8,11 +9,11 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class DownloadPermits {
     private static final int PERMIT_BYTES = 256 << 10;
 
-    private final Throttle throttle;
+    private final List<Throttle> throttles;
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    public DownloadPermits(Throttle throttle) {
-        this.throttle = throttle;
+    public DownloadPermits(List<Throttle> throttles) {
+        this.throttles = throttles;
     }
 
     /**
@@ -24,7 +25,9 @@ public final class DownloadPermits {
             lock.lockInterruptibly();
             try {
                 for (int remaining = byteCount; remaining > 0; remaining -= PERMIT_BYTES) {
-                    throttle.acquireRead(Math.min(remaining, PERMIT_BYTES));
+                    for (Throttle throttle : throttles) {
+                        throttle.acquireRead(Math.min(remaining, PERMIT_BYTES));
+                    }
                 }
             } finally {
                 lock.unlock();

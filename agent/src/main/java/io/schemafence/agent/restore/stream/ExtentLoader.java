@@ -39,12 +39,12 @@ public final class ExtentLoader {
     /** Creates a loader that adds the size of each extent, after decompression, to {@code downloadedBytes}. */
     public ExtentLoader(
             PackReader packs,
-            Throttle throttle,
+            List<Throttle> throttles,
             Executor executor,
             IntSupplier memoryLimit,
             Path spillDirectory,
             LongAdder downloadedBytes) {
-        permits = new DownloadPermits(throttle);
+        permits = new DownloadPermits(throttles);
         this.downloadedBytes = downloadedBytes;
         this.packs = packs;
         this.executor = executor;

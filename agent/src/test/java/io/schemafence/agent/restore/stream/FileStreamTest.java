@@ -141,7 +141,7 @@ class FileStreamTest {
     private ExtentLoader createLoader(int memoryBytes) {
         return new ExtentLoader(
                 new PackReader(store),
-                new Throttle(),
+                List.of(new Throttle()),
                 Runnable::run,
                 () -> memoryBytes,
                 spillDirectory,

@@ -16,8 +16,8 @@ import java.util.TreeSet;
 public final class LoadReport {
     private static final int MAX_SKIPPED_REPLICA_COUNT = 20;
 
-/** Reports of missing rows matter more than those of replicas that others make up for. */
-private static final int MAX_MISSING_FILE_COUNT = 200;
+    /** Reports of missing rows matter more than those of replicas that others make up for. */
+    private static final int MAX_MISSING_FILE_COUNT = 200;
 
     private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
     private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
@@ -88,7 +88,8 @@ private static final int MAX_MISSING_FILE_COUNT = 200;
         importRejections.putAll(report.getImportRejectionsMap());
         damagedObjectKeys.addAll(report.getDamagedObjectKeysList());
         for (SkippedReplica skipped : report.getSkippedReplicasList()) {
-            if (skippedReplicas.size() < (skipped.getRowsMissing() ? MAX_MISSING_FILE_COUNT : MAX_SKIPPED_REPLICA_COUNT)) {
+            if (skippedReplicas.size()
+                    < (skipped.getRowsMissing() ? MAX_MISSING_FILE_COUNT : MAX_SKIPPED_REPLICA_COUNT)) {
                 skippedReplicas.add(skipped);
             }
         }

@@ -88,6 +88,9 @@ public final class LoadRequests {
                 .setIsolateTableFailures(TablePlans.filterByAction(plan, TablePlan.Action.REPLACE)
                         .isEmpty())
                 .addAssignedRanges(AssignedRanges.getDefaultInstance());
+        plan.getTablesList().stream()
+                .filter(TablePlan::getKeepsImports)
+                .forEach(table -> staging.addResumedTableIds(table.getTarget().getId()));
         Map<String, Integer> rangeIndexes = new HashMap<>();
         for (RangeAssignment.Part part : assignment.parts()) {
             part.keyspaces().forEach(keyspace -> rangeIndexes.put(keyspace, staging.getAssignedRangesCount()));

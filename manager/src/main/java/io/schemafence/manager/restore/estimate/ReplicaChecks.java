@@ -109,8 +109,13 @@ public final class ReplicaChecks {
                 nodes.getLoop(), nodes.callEachAwaitedNode(hostId -> measureFreeSpace(hostId, loads)));
         checkReachability(spaces.keySet());
         warnOfExpiredRows(sizes);
-        Map<HostId, Long> freeBytes =
-                Maps.transformValues(spaces, space -> space.getFreeBytes() + space.getReusableBytes());
+        Map<HostId, Long> freeBytes = Maps.transformValues(spaces, FreeSpace::getFreeBytes);
+        long reusableBytes =
+                spaces.values().stream().mapToLong(FreeSpace::getReusableBytes).sum();
+        if (reusableBytes > 0) {
+            findings.addWarning(
+                    "The nodes reuse " + reusableBytes + " bytes that an ended restore of this backup has staged");
+        }
         boolean isSpaceShort = freeBytes.entrySet().stream()
                 .anyMatch(node -> getLoad(loads, node.getKey()).getBytes(1) > node.getValue() / 2);
         SizeRatios ratios = dryRun || isSpaceShort ? measureSizeRatios(loads) : UNCHANGED_SIZES;

@@ -31,8 +31,10 @@ import java.util.concurrent.CompletableFuture;
 final class SourceSurvey {
     private static final int CALLS_PER_AGENT = 4;
 
-    /** Up to this many tables, each is searched for expired rows on every saved node. */
+    /** Up to this many tables, each is searched for expired rows on several saved nodes. */
     private static final int MAX_UNDIVIDED_TABLE_COUNT = 64;
+
+    private static final int EXAMINED_REPLICA_COUNT = 3;
 
     private final CompletableFuture<SourceSizes> result = new CompletableFuture<>();
     private final SetMultimap<HostId, TableId> examinedTables = HashMultimap.create();
@@ -75,7 +77,9 @@ final class SourceSurvey {
             List<HostId> replicas = List.copyOf(sizes.getSavedRanges(keyspace).keySet());
             for (SourceSizes.Table table : members) {
                 if (tables.size() <= MAX_UNDIVIDED_TABLE_COUNT) {
-                    replicas.forEach(source -> examinedTables.put(source, table.getId()));
+                    replicas.stream()
+                            .limit(EXAMINED_REPLICA_COUNT)
+                            .forEach(source -> examinedTables.put(source, table.getId()));
                 } else if (!replicas.isEmpty() && (thorough || hasDefaultTtl(table.definition()))) {
                     examinedTables.put(replicas.get(examinedTables.size() % replicas.size()), table.getId());
                 }

@@ -100,8 +100,11 @@ final class BackupChecks {
         if (hasQuorum && !request.hasOption(RestoreOption.OWN_FILES)) {
             findings.addWarning(description + "; the other replicas hold every write that a quorum acknowledged");
         } else if (!hasQuorum && request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {
-            findings.addWarning(description + "; it gets the rows of the readable files, so rows are missing and deleted ones can return");
-        } else { findings.addProblem(description + "; use another backup or --exclude it" + (hasQuorum ? "" : ", or restore its readable files with --allow-incomplete"));
+            findings.addWarning(description
+                    + "; it gets the rows of the readable files, so rows are missing and deleted ones can return");
+        } else {
+            findings.addProblem(description + "; use another backup or --exclude it"
+                    + (hasQuorum ? "" : ", or restore its readable files with --allow-incomplete"));
         }
     }
 

@@ -27,7 +27,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -69,7 +71,8 @@ public final class RestorePlanner {
                                         .findKeyspace(keyspace.getName())
                                         .orElse(KeyspaceDefinition.getDefaultInstance()))));
         resolvers.values().forEach(resolver -> checkMembers(resolver.resolveKeyspace()));
-        List<SelectedTable> tables = skipUndroppedTables(source, checkViewFilters(source, selection.getTables()), plan);
+        List<SelectedTable> tables =
+                skipUndroppedTables(source, checkViewFilters(source, skipCompletedTables(selection.getTables())), plan);
         BackupChecks checks = new BackupChecks(source, request, findings);
         tables.forEach(table -> plan.addTables(resolveTypes(
                 planTable(table)
@@ -93,6 +96,31 @@ public final class RestorePlanner {
                             + " uses Accord, which needs equal replicas; restore it without --own-files"));
         }
         return plan.build();
+    }
+
+    /** A failed restore may have completed some of its tables. Its repetition leaves them as they are, while others are unfinished. */
+    private List<SelectedTable> skipCompletedTables(List<SelectedTable> tables) {
+        Repetition repetition = target.repetition();
+        Function<SelectedTable, Optional<TableDefinition>> finder =
+                table -> targetSchema.findTable(TableName.of(table.target()));
+        long continuedCount = tables.stream()
+                .filter(table ->
+                        finder.apply(table).filter(repetition::continuesTable).isPresent())
+                .count();
+        if (continuedCount == 0) {
+            return tables;
+        }
+        List<SelectedTable> remaining = tables.stream()
+                .filter(table ->
+                        finder.apply(table).filter(repetition::hasCompleted).isEmpty())
+                .toList();
+        findings.addWarning("The restore continues " + continuedCount + " unfinished tables of "
+                + new TreeSet<>(repetition.restoreIds())
+                + ", which keep what clients have written or deleted since"
+                + (remaining.size() < tables.size()
+                        ? ", and leaves " + (tables.size() - remaining.size()) + " completed ones as they are"
+                        : ""));
+        return remaining;
     }
 
     private List<SelectedTable> checkViewFilters(RestoreSource source, List<SelectedTable> tables) {
@@ -288,6 +316,7 @@ public final class RestorePlanner {
             } else {
                 plan.setAction(Action.FILL).getTargetBuilder().setId(existing.getId());
                 plan.setUsedAccord(TablePlans.mayUseAccord(existing));
+                plan.setKeepsImports(target.repetition().keepsImports(existing));
                 checkSameColumns(saved, existing);
                 checkIndexesCanBeBuilt(saved, existing);
                 checkPreviousRestoreHasEnded(existing);
@@ -323,7 +352,7 @@ public final class RestorePlanner {
     /** A node can import a restore's rows for as long as the table has its mark, even after a cancellation. */
     private void checkPreviousRestoreHasEnded(TableDefinition existing) {
         String previousId = existing.getFillingRestoreId();
-        if (!previousId.isEmpty()) {
+        if (!previousId.isEmpty() && !target.repetition().continuesTable(existing)) {
             findings.addProblem("Table " + TableName.of(existing) + " is marked by " + previousId
                     + (target.endedRestoreIds().contains(previousId) ? ", whose imports" : ", which")
                     + " may still be running; use --replace, or drop it");

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore.plan;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.input.InvalidInputException;
@@ -8,6 +9,7 @@ import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.PointResolver;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,7 +86,38 @@ public record RestoreRequest(
         return new TableSelection(includes, excludes);
     }
 
-    /** Returns a hash that is equal for equal requests, in every process. The catalog stores it, so its input must not change. */
+    /** Returns the hashes of the requests that put the same rows of {@code backupId} into the same tables as this one. */
+    public Set<String> computeEquivalentSha256s(BackupId backupId) {
+        Set<RestoreOption> neutral = Set.of(RestoreOption.READ_ONLY, RestoreOption.NO_BULK_SCHEMA, RestoreOption.ROLES);
+        Set<String> hashes = new HashSet<>();
+        for (String name : List.of(backupId.value(), BackupViews.LATEST, PointResolver.LATEST_POINT)) {
+            // A request without allow_incomplete has left only complete data, so one with it can continue that.
+            for (Set<RestoreOption> varied : Sets.powerSet(
+                    Sets.union(neutral, Sets.intersection(options, Set.of(RestoreOption.ALLOW_INCOMPLETE))))) {
+                Set<RestoreOption> combined = Sets.union(
+                        varied,
+                        Sets.filter(
+                                options,
+                                option -> !neutral.contains(option) && option != RestoreOption.ALLOW_INCOMPLETE));
+                if (!combined.containsAll(Set.of(RestoreOption.SCHEMA_ONLY, RestoreOption.ROLES))) {
+                    hashes.add(new RestoreRequest(
+                                    name,
+                                    includes,
+                                    excludes,
+                                    renames,
+                                    datacenters,
+                                    replication,
+                                    schemaFrom,
+                                    combined,
+                                    0)
+                            .computeSha256());
+                }
+            }
+        }
+        return hashes;
+    }
+
+    /** Returns a hash that is equal for requests that differ at most in their rate, in every process. The catalog stores it, so its input must not change. */
     public String computeSha256() {
         List<Object> fields = Arrays.asList(
                 backup,
@@ -96,7 +129,7 @@ public record RestoreRequest(
                 schemaFrom,
                 options.stream().map(RestoreOption::toString).sorted().toList());
         return Hashing.sha256()
-                .hashString(fields + (bytesPerSecond == 0 ? "" : "@" + bytesPerSecond), StandardCharsets.UTF_8)
+                .hashString(fields.toString(), StandardCharsets.UTF_8)
                 .toString();
     }
 

@@ -15,7 +15,8 @@ public record RestoreTarget(
         List<RingNode> nodes,
         Set<String> cassandraVersions,
         Set<String> runningRestoreIds,
-        Set<String> endedRestoreIds) {
+        Set<String> endedRestoreIds,
+        Repetition repetition) {
     public RestoreTarget {
         nodes = List.copyOf(nodes);
         cassandraVersions = Set.copyOf(cassandraVersions);

@@ -260,7 +260,12 @@ class RestorePlannerTest {
                 new BackupDamage(),
                 isSafetyBackup);
         RestoreTarget target = new RestoreTarget(
-                createSchema(targetTables), targetNodes, Set.of("6.0-alpha2"), Set.of(), Set.of(ENDED_RESTORE_ID));
+                createSchema(targetTables),
+                targetNodes,
+                Set.of("6.0-alpha2"),
+                Set.of(),
+                Set.of(ENDED_RESTORE_ID),
+                Repetition.NONE);
         return new RestorePlanner(ID, request, target, findings)
                 .planRestore(source, new SourceSelection(source, request, findings));
     }

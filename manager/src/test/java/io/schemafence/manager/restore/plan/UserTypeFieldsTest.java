@@ -74,7 +74,8 @@ class UserTypeFieldsTest {
     private static List<String> findProblems(ClusterSchema targetSchema) {
         Findings findings = new Findings();
         RestoreSource source = createSource(SAVED);
-        RestoreTarget target = new RestoreTarget(targetSchema, List.of(), Set.of(), Set.of(), Set.of());
+        RestoreTarget target =
+                new RestoreTarget(targetSchema, List.of(), Set.of(), Set.of(), Set.of(), Repetition.NONE);
         assertThat(new RestorePlanner(ID, REQUEST, target, findings)
                         .planRestore(source, new SourceSelection(source, REQUEST, findings))
                         .getTablesList())

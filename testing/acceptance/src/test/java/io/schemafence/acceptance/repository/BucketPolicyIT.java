@@ -15,14 +15,12 @@ import io.schemafence.store.StoreException;
 import io.schemafence.store.s3.S3ObjectStore;
 import io.schemafence.store.s3.S3Settings;
 import io.schemafence.testkit.cluster.ClusterSettings;
-import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.s3.MinioServer;
 import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,14 +38,14 @@ class BucketPolicyIT {
 
     private static final String PREFIX = "production";
 
-    private static S3Server server;
+    private static MinioServer server;
     private static Path directory;
     private static TestCluster cluster;
     private static String backupId;
 
     @BeforeAll
     static void takeBackupWithLeastPrivilege() throws IOException {
-        server = FIXTURE.startMinio();
+        server = (MinioServer) FIXTURE.startMinio();
         directory = FIXTURE.createDirectory();
         createUser("manager", "");
         createUser("reader", "");
@@ -109,7 +107,7 @@ class BucketPolicyIT {
         String output = await().atMost(Polling.TIMEOUT)
                 .ignoreExceptionsMatching(
                         failure -> String.valueOf(failure.getMessage()).contains("Object does not exist"))
-                .until(() -> runClient(arguments), Objects::nonNull);
+                .until(() -> server.runClient(arguments), Objects::nonNull);
 
         assertThat(output.lines())
                 .anyMatch(line -> line.contains("/pack"))
@@ -157,17 +155,6 @@ class BucketPolicyIT {
     }
 
     private static void runAdminCommand(String... arguments) {
-        runClient(Lists.asList("admin", arguments));
-    }
-
-    private static String runClient(List<String> arguments) {
-        List<String> command = new ArrayList<>(
-                List.of("mc", "--quiet", "--config-dir", directory.resolve("mc").toString()));
-        command.addAll(arguments);
-        String url = "http://" + S3Server.ACCESS_KEY + ":" + S3Server.SECRET_KEY + "@"
-                + server.getEndpoint().getAuthority();
-        return CommandResult.runCommand(command, Map.of("MC_HOST_test", url), Polling.TIMEOUT)
-                .requireSuccess()
-                .stdout();
+        server.runClient(Lists.asList("admin", arguments));
     }
 }

@@ -134,7 +134,8 @@ public final class RestoreAuditor {
         return deviations;
     }
 
-    /** Returns the files in the staging directories, except the small records that prevent a second import. */
+    /** Returns the files in the staging directories, except the small records that prevent a second import, and the one
+     * set of files that each node keeps for the repetition of a failed restore. */
     public List<String> findStagedFiles() {
         return cluster.getNodes().stream()
                 .map(node ->
@@ -142,6 +143,7 @@ public final class RestoreAuditor {
                 .flatMap(directory -> Streams.stream(Files.fileTraverser().breadthFirst(directory)))
                 .filter(file -> file.isFile() && !file.getName().matches("journal|.*\\.ended"))
                 .map(File::toString)
+                .filter(path -> !path.contains("/.schemafence-restore/kept/backups/"))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,18 @@ public final class MinioServer extends S3Server {
 
     public MinioServer(Path directory, String address) {
         super("MinIO", directory, address);
+    }
+
+    /** Runs {@code mc arguments} as the root user, with this server under the alias {@code test}, and returns its output. */
+    public String runClient(List<String> arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                "mc", "--quiet", "--config-dir", getDirectory().resolve("mc").toString()));
+        command.addAll(arguments);
+        String url =
+                "http://" + ACCESS_KEY + ":" + SECRET_KEY + "@" + getEndpoint().getAuthority();
+        return CommandResult.runCommand(command, Map.of("MC_HOST_test", url), Polling.TIMEOUT)
+                .requireSuccess()
+                .stdout();
     }
 
     /** Frees the disk space of deleted objects, which MinIO would keep for minutes. */
