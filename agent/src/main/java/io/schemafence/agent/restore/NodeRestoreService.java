@@ -13,6 +13,7 @@ import io.schemafence.protocol.agent.EndRestoreRequest;
 import io.schemafence.protocol.agent.FreeSpace;
 import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ImportTablesRequest;
+import io.schemafence.protocol.agent.KeyspaceStagingPlan;
 import io.schemafence.protocol.agent.NodeRestoreGrpc;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
@@ -22,6 +23,7 @@ import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.repository.pack.Blobs;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 
@@ -40,7 +42,7 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
 
     @Override
     public void measureSizeRatios(StagingPlan plan, StreamObserver<SizeRatios> observer) {
-        answerUntilCancelled(observer, () -> staging.measureSizeRatios(plan));
+        answerUntilCancelled(observer, () -> staging.measureSizeRatios(expandDefinitions(plan)));
     }
 
     @Override
@@ -66,7 +68,7 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
     @Override
     public void stageTables(StagingPlan plan, StreamObserver<Empty> observer) {
         CallErrors.answerCall(observer, () -> {
-            staging.startJob(plan);
+            staging.startJob(expandDefinitions(plan));
             return Empty.getDefaultInstance();
         });
     }
@@ -90,6 +92,20 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
             staging.endRestore(new RestoreId(request.getRestoreId()), request.getStagingKey());
             return Empty.getDefaultInstance();
         });
+    }
+
+    private static StagingPlan expandDefinitions(StagingPlan plan) {
+        StagingPlan.Builder expanded = plan.toBuilder();
+        for (KeyspaceStagingPlan.Builder keyspace : expanded.getKeyspacesBuilderList()) {
+            if (!keyspace.getCompressedDefinitions().isEmpty()) {
+                keyspace.mergeFrom(Blobs.parseMessage(
+                                "compressed_definitions",
+                                keyspace.getCompressedDefinitions().toByteArray(),
+                                KeyspaceStagingPlan.parser()))
+                        .clearCompressedDefinitions();
+            }
+        }
+        return expanded.build();
     }
 
     /** Interrupts {@code handler} once the manager cancels the call, or loses its connection. */

@@ -1,7 +1,6 @@
 package io.schemafence.manager.cluster;
 
 import com.google.protobuf.Empty;
-import io.grpc.CallOptions;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.CheckPeersRequest;
 import io.schemafence.protocol.agent.CheckPeersResponse;
@@ -51,8 +50,6 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
     /** For the calls whose duration grows with the number of tables. Their callers detect a dead node by other calls. */
     private static final Duration LONG_CALL_TIMEOUT = Duration.ofMinutes(10);
 
-    private static final CallOptions COMPRESSED = CallOptions.DEFAULT.withCompression("gzip");
-
     private final GrpcAgentClient agents;
 
     public GrpcRestoreAgentClient(GrpcAgentClient agents) {
@@ -66,11 +63,7 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
 
     @Override
     public CompletableFuture<SizeRatios> measureSizeRatios(String endpoint, StagingPlan request) {
-        return agents.callAgent(
-                endpoint,
-                NodeRestoreGrpc.getMeasureSizeRatiosMethod(),
-                request,
-                COMPRESSED.withDeadlineAfter(CALL_TIMEOUT));
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getMeasureSizeRatiosMethod(), request, CALL_TIMEOUT);
     }
 
     @Override
@@ -95,11 +88,7 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
 
     @Override
     public CompletableFuture<Empty> stageTables(String endpoint, StagingPlan request) {
-        return agents.callAgent(
-                endpoint,
-                NodeRestoreGrpc.getStageTablesMethod(),
-                request,
-                COMPRESSED.withDeadlineAfter(LONG_CALL_TIMEOUT));
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getStageTablesMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.data;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.restore.plan.TablePlans;
 import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.protocol.agent.AssignedRanges;
@@ -17,6 +18,7 @@ import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.repository.pack.Blobs;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class LoadRequests {
     private record KeyspacePair(String source, String target) {}
 
     private final Map<KeyspacePair, KeyspaceStagingPlan> keyspacePlans = new LinkedHashMap<>();
+    private final Map<KeyspacePair, KeyspaceStagingPlan> compressedPlans = new HashMap<>();
     private final RestoreId id;
     private final RestorePlan plan;
     private final List<Long> cutTokens;
@@ -97,7 +100,8 @@ public final class LoadRequests {
             staging.addAssignedRangesBuilder().addAllRanges(TokenRanges.toRanges(part.ranges()));
         }
         keyspacePlans.forEach((pair, keyspace) -> staging.addKeyspaces(
-                keyspace.toBuilder().setAssignedRangesIndex(rangeIndexes.getOrDefault(pair.target(), 0))));
+                compressedPlans.computeIfAbsent(pair, unused -> compressDefinitions(keyspace)).toBuilder()
+                        .setAssignedRangesIndex(rangeIndexes.getOrDefault(pair.target(), 0))));
         Optional.ofNullable(plan.getOnlySourcesMap().get(hostId.toString()))
                 .ifPresent(source ->
                         staging.setOnlySourceHostId(HostId.parse(source).toBytes()));
@@ -113,6 +117,13 @@ public final class LoadRequests {
                 .setTargetTableId(table.getTarget().getId())
                 .setRequiresFillMark(table.getAction() != TablePlan.Action.MERGE));
         return request.build();
+    }
+
+    private static KeyspaceStagingPlan compressDefinitions(KeyspaceStagingPlan keyspace) {
+        return keyspace.toBuilder()
+                .clearTableDefinitions()
+                .setCompressedDefinitions(ByteString.copyFrom(Blobs.compress(keyspace.toByteArray())))
+                .build();
     }
 
     private Map<String, String> getReplication(String keyspace) {

@@ -28,6 +28,12 @@ final class PeerCheck {
     /** Returns why the nodes of {@code datacenters} cannot exchange rows. A node that stops answering is left to the restore. */
     static Optional<String> findProblem(TargetNodes nodes, RestoreId id, Collection<Set<HostId>> datacenters)
             throws InterruptedException {
+        // An agent that restarts during a check has closed its port.
+        return probePeers(nodes, id, datacenters).isEmpty() ? Optional.empty() : probePeers(nodes, id, datacenters);
+    }
+
+    private static Optional<String> probePeers(TargetNodes nodes, RestoreId id, Collection<Set<HostId>> datacenters)
+            throws InterruptedException {
         Map<HostId, List<String>> probes = new HashMap<>();
         Map<String, HostId> nodesByEndpoint = new HashMap<>();
         for (Set<HostId> datacenter : datacenters) {
@@ -55,20 +61,28 @@ final class PeerCheck {
         }
     }
 
+    private static CompletableFuture<CheckPeersResponse> retryOnlyOutages(Throwable failure) {
+        return CompletableFuture.failedFuture(
+                failure instanceof AgentException e && !e.getKind().isOutage()
+                        ? new AgentException(AgentException.Kind.REFUSED, String.valueOf(e.getMessage()), e)
+                        : failure);
+    }
+
     private static Map<HostId, CheckPeersResponse> callNodes(
             TargetNodes nodes, RestoreId id, Map<HostId, List<String>> probes) throws InterruptedException {
         return LoopFutures.awaitResult(
                 nodes.getLoop(),
                 nodes.callEachAwaitedNode(hostId -> probes.containsKey(hostId)
                         ? nodes.callNode(
-                                hostId,
-                                endpoint -> nodes.getAgents()
-                                        .checkPeers(
-                                                endpoint,
-                                                CheckPeersRequest.newBuilder()
-                                                        .setRestoreId(id.value())
-                                                        .addAllEndpoints(probes.get(hostId))
-                                                        .build()))
+                                        hostId,
+                                        endpoint -> nodes.getAgents()
+                                                .checkPeers(
+                                                        endpoint,
+                                                        CheckPeersRequest.newBuilder()
+                                                                .setRestoreId(id.value())
+                                                                .addAllEndpoints(probes.get(hostId))
+                                                                .build()))
+                                .exceptionallyCompose(PeerCheck::retryOnlyOutages)
                         : CompletableFuture.completedFuture(CheckPeersResponse.getDefaultInstance())));
     }
 }

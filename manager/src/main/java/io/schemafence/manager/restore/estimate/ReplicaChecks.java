@@ -132,10 +132,13 @@ public final class ReplicaChecks {
             sourceCounts.putAll(readers.sumByReader(Map.of()));
             readerBytes.putAll(readers.sumByReader(sizes.getDownloadBytes()));
         });
+        // Half of the spare space is left for the pack cache, uneven slices, and the logs that all slices of a table
+        // share.
         long capacityBytes = sourceCounts.entrySet().stream()
                 .mapToLong(reader -> (long) ((double) (requireNonNull(freeBytes.get(reader.getKey()))
                                 - requireNonNull(restoredBytes.get(reader.getKey()))
                                 - logSortBytes)
+                        / 2
                         / Math.max(1, reader.getValue())))
                 .min()
                 .orElse(0);

@@ -57,7 +57,7 @@ public final class ShufflePlanner {
     }
 
     /**
-     * Returns the fewest evenly spaced tokens with which no slice holds over 1.5 times its share of any source. Each further
+     * Returns the fewest evenly spaced tokens with which no slice holds over twice its share of any source. Each further
      * segment costs each SSTable the extents at two more boundaries.
      */
     static List<Long> selectSliceTokens(Collection<ImmutableRangeSet<Long>> sourceRanges, int sliceCount) {
@@ -70,10 +70,17 @@ public final class ShufflePlanner {
                     || IntStream.range(0, sliceCount)
                             .mapToObj(index -> RestoreSlices.computeRanges(tokens, index, sliceCount))
                             .allMatch(slice -> sourceRanges.stream()
-                                    .allMatch(ranges -> TokenRanges.countTokens(slice.intersection(ranges))
-                                            <= 1.5 * TokenRanges.countTokens(ranges) / sliceCount))) {
+                                    .allMatch(ranges -> countSharedTokens(slice, ranges)
+                                            <= 2 * TokenRanges.countTokens(ranges) / sliceCount))) {
                 return tokens;
             }
         }
+    }
+
+    private static double countSharedTokens(ImmutableRangeSet<Long> slice, ImmutableRangeSet<Long> ranges) {
+        return ranges.asRanges().stream()
+                .map(slice::subRangeSet)
+                .mapToDouble(TokenRanges::countTokens)
+                .sum();
     }
 }

@@ -79,7 +79,7 @@ class ShufflePlannerTest {
         assertThat(ShufflePlanner.selectSliceTokens(List.of(TokenRanges.WHOLE_RING), 4))
                 .isEmpty();
         assertThat(ShufflePlanner.selectSliceTokens(List.of(eighth), 4))
-                .hasSize(7)
+                .hasSize(3)
                 .isSorted();
     }
 
