@@ -138,8 +138,25 @@ class ShuffleSimulationTest {
         assertThat(loader.findBlockage(Duration.ofSeconds(20)).orElseThrow())
                 .contains(node.toString(), "Access Denied");
         node.storeDenied = false;
-        assertThat(finishStaging("the store denies")).isLessThanOrEqualTo(MIN_BUILD_COUNT + WINDOW_BATCH_COUNT);
+        assertThat(finishStaging("the store denies")).isLessThanOrEqualTo(MIN_BUILD_COUNT + 2 * WINDOW_BATCH_COUNT);
         assertThat(loader.findBlockage(Duration.ofSeconds(20))).isEmpty();
+    }
+
+    @Test
+    void everyReaderHasItsOwnSourceAgainAfterAnOutageThatReachedThemOneByOne() throws InterruptedException {
+        awaitStagedBatches(4);
+        for (TargetNode member : target.allNodes) {
+            member.storeDenied = true;
+            LoopFutures.awaitDelay(nodes.getLoop(), Duration.ofMillis(800));
+        }
+        LoopFutures.awaitDelay(nodes.getLoop(), Duration.ofSeconds(40));
+        target.allNodes.forEach(member -> member.storeDenied = false);
+        awaitStagedBatches(BATCH_COUNT - 1);
+
+        assertThat(node.shuffle.schedule.getReadersList().stream()
+                        .flatMap(source -> source.getReaderHostIdsList().stream()))
+                .hasSize(NODE_COUNT)
+                .doesNotHaveDuplicates();
     }
 
     private void awaitStagedBatches(int batchCount) throws InterruptedException {

@@ -1,6 +1,8 @@
 package io.schemafence.manager.restore.data;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -30,11 +32,15 @@ final class ShuffleCoordinator {
     /** A node that is cut off blames all of its readers, so each node gets only one of them replaced in this time. */
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
+    /** Doubles with each exclusion of a reader, because each try of it can stall the datacenter. */
     private static final Duration EXCLUSION_PERIOD = Duration.ofMinutes(5);
+
+    private static final int MAX_DOUBLING_COUNT = 5;
 
     private final Map<String, Datacenter> datacenters = new TreeMap<>();
     private final Map<HostId, Duration> complaintTimes = new HashMap<>();
-    private final Map<HostId, Duration> exclusionTimes = new HashMap<>();
+    private final Map<HostId, Duration> exclusionEndTimes = new HashMap<>();
+    private final Multiset<HostId> exclusionCounts = HashMultiset.create();
     private final Map<HostId, Long> sourceBytes = new HashMap<>();
     private final TargetNodes nodes;
     private final EventLoop loop;
@@ -44,11 +50,14 @@ final class ShuffleCoordinator {
     private final class Datacenter {
         final ShuffleScheduler scheduler = new ShuffleScheduler(
                 plan.getShuffle().getBatchesList(), plan.getShuffle().getWindowBytes());
+        final ReaderAssignment plannedReaders;
         ReaderAssignment readers;
+        Set<HostId> usableNodes = Set.of();
         ShuffleSchedule schedule = ShuffleSchedule.getDefaultInstance();
 
-        Datacenter(ReaderAssignment readers) {
-            this.readers = readers;
+        Datacenter(ReaderAssignment plannedReaders) {
+            this.plannedReaders = plannedReaders;
+            readers = plannedReaders;
         }
     }
 
@@ -88,14 +97,18 @@ final class ShuffleCoordinator {
                 name,
                 unused -> new Datacenter(
                         ReaderAssignment.assignReaders(sourceBytes, plan.getNodesList(), name, loaders.keySet())));
-        Set<HostId> healthy = Sets.difference(loaders.keySet(), exclusionTimes.keySet());
-        ReaderAssignment readers = datacenter.readers.restrictTo(healthy.isEmpty() ? loaders.keySet() : healthy);
-        if (!readers.equals(datacenter.readers)) {
+        Set<HostId> usableNodes = selectUsableNodes(loaders);
+        if (!usableNodes.equals(datacenter.usableNodes)) {
+            // From the planned readers, so that a node gets its sources back after an outage.
+            datacenter.readers = datacenter.plannedReaders.restrictTo(usableNodes);
+            datacenter.usableNodes = usableNodes;
             LOGGER.info(
-                    "Reassigning the saved nodes of the readers {}",
-                    Sets.difference(datacenter.readers.listReaders(), readers.listReaders()));
-            datacenter.readers = readers;
+                    "Datacenter {} has {} readers. Other agents read for the nodes {}",
+                    name,
+                    datacenter.readers.listReaders().size(),
+                    Sets.difference(datacenter.plannedReaders.listReaders(), usableNodes));
         }
+        ReaderAssignment readers = datacenter.readers;
         ShuffleSchedule.Builder schedule = ShuffleSchedule.newBuilder()
                 .addAllBatches(datacenter.scheduler.updateBatches(Map.copyOf(Maps.transformValues(
                         Maps.filterValues(loaders, NodeLoader::lacksBatches), NodeLoader::describeTarget))));
@@ -111,22 +124,35 @@ final class ShuffleCoordinator {
         datacenter.schedule = schedule.setVersion(hash | 1).build();
     }
 
+    /** If most nodes fail, the cause is the store or the network, and the few others would only get all sources. */
+    private Set<HostId> selectUsableNodes(Map<HostId, NodeLoader> loaders) {
+        int failingCount = Maps.filterEntries(loaders, node -> hasFailed(node.getKey(), node.getValue(), Duration.ZERO))
+                .size();
+        return Set.copyOf(
+                2 * failingCount > loaders.size()
+                        ? loaders.keySet()
+                        : Maps.filterEntries(
+                                        loaders, node -> !hasFailed(node.getKey(), node.getValue(), COMPLAINT_INTERVAL))
+                                .keySet());
+    }
+
+    private boolean hasFailed(HostId hostId, NodeLoader loader, Duration duration) {
+        return exclusionEndTimes.containsKey(hostId) || loader.hasFailedFor(duration);
+    }
+
     private void excludeFailedReaders(Map<HostId, NodeLoader> loaders) {
-        exclusionTimes.values().removeIf(time -> loop.hasElapsed(EXCLUSION_PERIOD, time));
+        exclusionEndTimes.values().removeIf(time -> loop.getTime().compareTo(time) >= 0);
         complaintTimes.values().removeIf(time -> loop.hasElapsed(COMPLAINT_INTERVAL, time));
-        loaders.forEach((hostId, loader) -> {
-            if (loader.hasFailedFor(COMPLAINT_INTERVAL)) {
-                exclusionTimes.put(hostId, loop.getTime());
-            }
-            loader.getFailedReaders().stream()
-                    .filter(reader ->
-                            loaders.containsKey(reader) && loaders.get(reader).hasSchedule())
-                    .filter(reader -> !complaintTimes.containsKey(hostId) && !exclusionTimes.containsKey(reader))
-                    .findFirst()
-                    .ifPresent(reader -> {
-                        complaintTimes.put(hostId, loop.getTime());
-                        exclusionTimes.put(reader, loop.getTime());
-                    });
-        });
+        loaders.forEach((hostId, loader) -> loader.getFailedReaders().stream()
+                .filter(reader ->
+                        loaders.containsKey(reader) && loaders.get(reader).hasSchedule())
+                .filter(reader -> !complaintTimes.containsKey(hostId) && !exclusionEndTimes.containsKey(reader))
+                .findFirst()
+                .ifPresent(reader -> {
+                    complaintTimes.put(hostId, loop.getTime());
+                    int doublingCount = Math.min(MAX_DOUBLING_COUNT, exclusionCounts.add(reader, 1));
+                    exclusionEndTimes.put(
+                            reader, loop.getTime().plus(EXCLUSION_PERIOD.multipliedBy(1L << doublingCount)));
+                }));
     }
 }

@@ -45,6 +45,10 @@ import java.util.stream.Collectors;
 /** Checks, before a restore, that enough replicas are reachable and have room for their rows, and chooses the data path. */
 public final class ReplicaChecks {
     private static final int TRIAL_NODE_COUNT = 3;
+
+    /** Fragments compress less than Zstd does, slices are uneven, and a reader also holds its pack cache and sorted logs. */
+    private static final int DISK_BYTES_PER_SAVED_BYTE = 4;
+
     private static final SizeRatios UNCHANGED_SIZES =
             SizeRatios.newBuilder().setTotalRatio(1).build();
 
@@ -127,18 +131,18 @@ public final class ReplicaChecks {
         Map<HostId, Double> sourceCounts = new HashMap<>();
         Map<HostId, Double> readerBytes = new HashMap<>();
         datacenters.forEach((name, members) -> {
-            ReaderAssignment readers =
-                    ReaderAssignment.assignReaders(sizes.getSourceBytes(), plan.getNodesList(), name, members);
+            ReaderAssignment readers = ReaderAssignment.assignReaders(
+                            sizes.getSourceBytes(), plan.getNodesList(), name, members)
+                    .restrictTo(members);
             sourceCounts.putAll(readers.sumByReader(Map.of()));
             readerBytes.putAll(readers.sumByReader(sizes.getDownloadBytes()));
         });
-        // Half of the spare space is left for the pack cache, uneven slices, and the logs that all slices of a table
-        // share.
+
         long capacityBytes = sourceCounts.entrySet().stream()
                 .mapToLong(reader -> (long) ((double) (requireNonNull(freeBytes.get(reader.getKey()))
                                 - requireNonNull(restoredBytes.get(reader.getKey()))
                                 - logSortBytes)
-                        / 2
+                        / DISK_BYTES_PER_SAVED_BYTE
                         / Math.max(1, reader.getValue())))
                 .min()
                 .orElse(0);

@@ -44,8 +44,7 @@ public final class ReaderAssignment {
                 .filter(node -> node.getDatacenter().equals(datacenter))
                 .map(node -> HostId.fromBytes(node.getHostId()))
                 .collect(toSet());
-        return assignReaders(sourceBytes, planned.isEmpty() ? currentNodes : planned)
-                .restrictTo(currentNodes);
+        return assignReaders(sourceBytes, planned.isEmpty() ? currentNodes : planned);
     }
 
     /** Assigns each source, largest first, to the least loaded of {@code nodes}. A node reads its own saved data. */
