@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Plans, starts, shows and cancels restores. */
 final class RestoreRoutes {
-    private static final Duration UNLIMITED_TIMEOUT = Duration.ofDays(365);
+    private static final long MAX_PLAN_WAIT_MILLIS = 60_000;
 
     private final RestoreService restores;
     private final ProgressSource peers;
@@ -86,8 +86,8 @@ final class RestoreRoutes {
         RestoreRequest start = body.toRequest();
         Duration waitTimeout = request.getWaitTimeout();
         Duration planTimeout = request.findParameter("plan_wait_ms").isPresent()
-                ? Duration.ofMillis(request.getNumber("plan_wait_ms", 0))
-                : UNLIMITED_TIMEOUT;
+                ? Duration.ofMillis(Math.min(MAX_PLAN_WAIT_MILLIS, request.getNumber("plan_wait_ms", 0)))
+                : null;
         RestoreId chosenId = body.id() == null ? null : RestoreId.parse(body.id());
         String token = Authorizer.findToken(request.context()).orElseThrow();
         PlanningOutcome outcome = body.dryRun()

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,9 @@ final class Planning {
     private volatile int savedNodeCount;
     private volatile int describedNodeCount;
     private int followerCount;
+    private int blockingFollowerCount;
     private long visitCount;
+    private boolean awaitingRequest;
     private boolean starting;
 
     Planning(RestoreId id, String requestSha256, boolean dryRun, Instant startTime, Work work) {
@@ -65,6 +68,9 @@ final class Planning {
     void runWork() {
         Context.CancellableContext calls = Context.ROOT.withCancellation();
         calls.run(task);
+        synchronized (this) {
+            notifyAll();
+        }
         if (task.isCancelled()) {
             calls.close();
             LOGGER.info("Stopped planning {}, because no client follows it", id);
@@ -84,26 +90,34 @@ final class Planning {
         return new PlanningView(id, PlanningView.STATUS, step, startTime, savedNodeCount, describedNodeCount);
     }
 
-    /** Returns once a client waits for the result, so that no restore starts that nobody learns of. Then it cannot be abandoned. */
+    /**
+     * Returns once a client still follows, so that no restore starts that nobody learns of. Then it cannot be abandoned. The request
+     * of a client that polls outlives that client, so such a one gets an answer now, and must ask once more.
+     */
     synchronized void awaitFollower() throws InterruptedException {
-        while (followerCount == 0) {
+        step = PlanningView.Step.STARTING;
+        awaitingRequest = blockingFollowerCount == 0;
+        notifyAll();
+        while (awaitingRequest) {
             wait();
         }
         if (task.isCancelled()) {
             throw new InterruptedException(id + " was abandoned");
         }
         starting = true;
-        step = PlanningView.Step.STARTING;
     }
 
-    synchronized void addFollower() {
+    synchronized void addFollower(boolean isBlocking) {
+        blockingFollowerCount += isBlocking ? 1 : 0;
+        awaitingRequest = false;
         followerCount++;
         visitCount++;
         notifyAll();
     }
 
     /** Returns the argument for {@link #abandonIfUnvisited}. */
-    synchronized long removeFollower() {
+    synchronized long removeFollower(boolean isBlocking) {
+        blockingFollowerCount -= isBlocking ? 1 : 0;
         followerCount--;
         return visitCount;
     }
@@ -117,13 +131,24 @@ final class Planning {
         return isAbandoned;
     }
 
-    /** Returns the result of the work, or throws its exception. */
-    Optional<RestorePreview> awaitResult(Duration timeout) throws InterruptedException, TimeoutException {
+    /** Returns the result of the work, or throws its exception. A null {@code timeout} waits for as long as that takes. */
+    Optional<RestorePreview> awaitResult(@Nullable Duration timeout) throws InterruptedException, TimeoutException {
         try {
-            return task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            if (timeout == null) {
+                return task.get();
+            }
+            awaitAnswer(timeout);
+            return task.get(0, TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
             throw new IllegalStateException(e.getCause());
+        }
+    }
+
+    private synchronized void awaitAnswer(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!task.isDone() && !awaitingRequest && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
         }
     }
 }

@@ -35,13 +35,17 @@ final class PlanningThreads {
     }
 
     /**
-     * Waits up to {@code timeout} for the planning with {@code id}, or without one for that of an equal request. Starts {@code
+     * Waits, up to {@code timeout} unless that is null, for the planning with {@code id}, or without one for that of an equal request. Starts {@code
      * work} if there is none.
      */
     PlanningOutcome followPlanning(
-            @Nullable RestoreId id, String requestSha256, boolean dryRun, Duration timeout, Planning.Work work)
+            @Nullable RestoreId id,
+            String requestSha256,
+            boolean dryRun,
+            @Nullable Duration timeout,
+            Planning.Work work)
             throws InterruptedException {
-        Planning planning = joinPlanning(id, requestSha256, dryRun, work);
+        Planning planning = joinPlanning(id, requestSha256, dryRun, timeout == null, work);
         boolean isAnswered = true;
         try {
             return planning.awaitResult(timeout)
@@ -51,12 +55,12 @@ final class PlanningThreads {
             isAnswered = false;
             return planning.describeProgress();
         } finally {
-            leavePlanning(planning, isAnswered && planning.isDone());
+            leavePlanning(planning, timeout == null, isAnswered && planning.isDone());
         }
     }
 
     private synchronized Planning joinPlanning(
-            @Nullable RestoreId id, String requestSha256, boolean dryRun, Planning.Work work) {
+            @Nullable RestoreId id, String requestSha256, boolean dryRun, boolean isBlocking, Planning.Work work) {
         Planning planning = id != null
                 ? plannings.get(id)
                 : plannings.values().stream()
@@ -71,19 +75,21 @@ final class PlanningThreads {
                     clock.instant(),
                     work);
             plannings.put(planning.getId(), planning);
+            planning.addFollower(isBlocking);
             Thread thread = new Thread(planning::runWork, "planning-" + planning.getId());
             thread.setDaemon(true);
             thread.start();
-        } else if (!planning.hasRequest(requestSha256, dryRun)) {
+        } else if (planning.hasRequest(requestSha256, dryRun)) {
+            planning.addFollower(isBlocking);
+        } else {
             throw new CatalogRefusalException(
                     Refusal.DUPLICATE_ID, "Restore " + id + " is being planned for another request. Choose a new id");
         }
-        planning.addFollower();
         return planning;
     }
 
-    private synchronized void leavePlanning(Planning planning, boolean isAnswered) {
-        long visitCount = planning.removeFollower();
+    private synchronized void leavePlanning(Planning planning, boolean isBlocking, boolean isAnswered) {
+        long visitCount = planning.removeFollower(isBlocking);
         if (isAnswered) {
             plannings.remove(planning.getId(), planning);
         } else {

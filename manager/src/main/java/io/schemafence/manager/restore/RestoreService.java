@@ -72,7 +72,7 @@ public final class RestoreService {
     }
 
     /** Like {@link #startRestore}, but only runs the checks, and changes nothing. */
-    public PlanningOutcome planRestore(@Nullable RestoreId id, RestoreRequest request, Duration timeout)
+    public PlanningOutcome planRestore(@Nullable RestoreId id, RestoreRequest request, @Nullable Duration timeout)
             throws InterruptedException {
         return plannings.followPlanning(
                 id,
@@ -83,7 +83,7 @@ public final class RestoreService {
     }
 
     /**
-     * Checks a restore and starts it in the background, unless one with {@code id} exists. After {@code timeout} this returns the
+     * Checks a restore and starts it in the background, unless one with {@code id} exists. After any {@code timeout} this returns the
      * progress of the checks, which end unless the caller repeats its request within {@link PlanningThreads#ABANDONMENT_TIMEOUT}.
      *
      * @param id null for a new one, unless an equal request is being checked
@@ -95,7 +95,7 @@ public final class RestoreService {
             RestoreRequest request,
             String actor,
             Predicate<RestoreId> existsOnPeer,
-            Duration timeout)
+            @Nullable Duration timeout)
             throws InterruptedException {
         return plannings.followPlanning(id, request.computeSha256(), false, timeout, planning -> {
             if (findRestore(planning.getId()).isEmpty()) {

@@ -121,7 +121,7 @@ paths:
         - name: plan_wait_ms
           in: query
           description: >-
-            If the checks take longer, the answer is their progress. Repeat the request, with the answer's id, within 15 s, or
+            The answer is the progress of the checks, after this time (at most 60,000) or once they have passed. Repeat the request, with the answer's id, within 15 s, or
             they end and nothing starts. By default the answer follows the checks
           schema: {type: integer, format: int64, minimum: 0}
       requestBody:

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PlanningThreadsTest {
-    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
     private final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
     private final PlanningThreads plannings = new PlanningThreads(Clock.systemUTC(), timers::add);
@@ -35,16 +34,16 @@ class PlanningThreadsTest {
         timers.remove().run();
         checksFinished.countDown();
 
-        assertThat(followPlanning(id, LONG_TIMEOUT)).isEqualTo(new PlanningOutcome.Started(id));
+        assertThat(followPlanning(id, null)).isEqualTo(new PlanningOutcome.Started(id));
         assertThat(runs.availablePermits()).isEqualTo(1);
         assertThat(startCount).hasValue(1);
     }
 
     @Test
     void abandonmentCancelsTheCallsAndStartsNothingEvenAfterTheChecks() throws InterruptedException {
-        var unused = followPlanning(id, Duration.ZERO);
-        runs.acquire();
         checksFinished.countDown();
+        assertThat(((PlanningView) followPlanning(id, Duration.ofMinutes(1))).step())
+                .isEqualTo(PlanningView.Step.STARTING);
         timers.remove().run();
 
         assertThat(callsCancelled.await(1, TimeUnit.MINUTES)).isTrue();
@@ -63,13 +62,13 @@ class PlanningThreadsTest {
 
     @Test
     void refusalIsThrownOnceAndTheNextRequestIsCheckedAgain() throws InterruptedException {
-        assertThatThrownBy(() -> plannings.followPlanning(id, "request", false, LONG_TIMEOUT, planning -> {
+        assertThatThrownBy(() -> plannings.followPlanning(id, "request", false, null, planning -> {
                     throw new RestoreRefusedException("No room");
                 }))
                 .isInstanceOf(RestoreRefusedException.class);
         checksFinished.countDown();
 
-        assertThat(followPlanning(id, LONG_TIMEOUT)).isEqualTo(new PlanningOutcome.Started(id));
+        assertThat(followPlanning(id, null)).isEqualTo(new PlanningOutcome.Started(id));
     }
 
     private PlanningOutcome followPlanning(RestoreId chosenId, Duration timeout) throws InterruptedException {
