@@ -21,7 +21,7 @@ Each table has a random generation, which listeners on its tracker and on the me
 
 ## The order
 
-`BasePlanner.createPlan` reads generations, position, schema, streams, and the generations again. Then come the write barrier and the pins.
+A plan (`SlotScan`) reads generations, position, schema, streams, and the generations again. Then come the write barrier and the pins.
 
 | Rule | Without it |
 | --- | --- |
