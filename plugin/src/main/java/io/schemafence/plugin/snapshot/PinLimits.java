@@ -52,13 +52,14 @@ final class PinLimits {
     /** Keeps all of system_auth, and what fits the limits: the smallest fallbacks that yield a base, then added SSTables. */
     private static BasePlan limitPoint(BasePlan plan) {
         List<Map.Entry<BasePlan.Fallback, Long>> candidates = plan.fallbacks().stream()
-                .filter(fallback -> !holdsRoles(fallback) && fallback.newBase().isPresent())
+                .filter(fallback ->
+                        !isAlwaysKept(fallback) && fallback.newBase().isPresent())
                 .map(fallback -> Map.entry(fallback, estimateSize(fallback.table())))
                 .sorted(Map.Entry.comparingByValue())
                 .limit(MAX_POINT_TABLE_COUNT)
                 .toList();
         List<BasePlan.Fallback> pinned = new ArrayList<>();
-        plan.fallbacks().stream().filter(PinLimits::holdsRoles).forEach(pinned::add);
+        plan.fallbacks().stream().filter(PinLimits::isAlwaysKept).forEach(pinned::add);
         long remainingBytes = MAX_POINT_BYTES;
         for (Map.Entry<BasePlan.Fallback, Long> candidate : candidates) {
             if (candidate.getValue() <= remainingBytes) {
@@ -89,8 +90,11 @@ final class PinLimits {
                 .sum();
     }
 
-    private static boolean holdsRoles(BasePlan.Fallback fallback) {
-        return fallback.table().keyspace.equals(SchemaConstants.AUTH_KEYSPACE_NAME);
+    /** A table without a store pins nothing, and the snapshot must name it as dropped, which costs a point no coverage. */
+    private static boolean isAlwaysKept(BasePlan.Fallback fallback) {
+        TableMetadata table = fallback.table();
+        return table.keyspace.equals(SchemaConstants.AUTH_KEYSPACE_NAME)
+                || TableStores.findStore(table.keyspace, table.id) == null;
     }
 
     private static long estimateSize(TableMetadata table) {

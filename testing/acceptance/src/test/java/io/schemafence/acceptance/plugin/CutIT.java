@@ -210,6 +210,13 @@ class CutIT {
                 assertThat(cut.pinned().getStartEpoch()).isEqualTo(epoch);
                 assertThat(cut.pinned().getEpoch()).isEqualTo(epoch);
             }
+            CreateSnapshotRequest.Builder request = cuts.describeCut("shop.dropping").toBuilder();
+            request.getCutBuilder().setPoint(true);
+            try (OpenSnapshot point = plugin.openSnapshot(request.build())) {
+                assertThat(point.pinned().getDroppedTableIdsList()).containsExactly(tableId);
+                assertThat(point.pinned().getCutResult().getUnsavedTableIdsList())
+                        .isEmpty();
+            }
         } finally {
             node.getJmx().invoke(REQUEST_STALL, "endRead");
         }
