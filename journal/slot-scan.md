@@ -50,4 +50,4 @@ the status of view builds at `ONE`, through the same counters, so a cluster with
 
 ## Measurements
 
-MEASUREMENTS
+One node with 9,000 tables and a directory as the repository, on a loaded machine. The figures are CPU time and allocation of the threads, from `jcmd Thread.print -e`.
