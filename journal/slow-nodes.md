@@ -1,0 +1,37 @@
+# Nothing waits for one node
+
+## Problem
+
+In 22 backups of 120 nodes, 90% of the nodes had cut after 2.5 s and the last after 5.5 s, at worst 35 s. It was applying a `DROP TABLE` or collecting garbage.
+It answered probes, so no timeout applied. A node that missed the read of its truncation records took a new snapshot, and all others repeated barrier and manifests: 9 to 14 s.
+One node that did not answer the purge check discarded the bases of every purging table on all nodes.
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When is coverage known? | Count nodes; cache the last backup's placements; capture them | A capture without barrier, once a step has waited 250 ms. A count is wrong for uneven racks, and a standby manager's cache is old |
+| How often is it computed? | After each answer, for the time at which it first held; lazily | Every 50 ms from 0.5 s on, over the nodes that had answered 0.5 s earlier. A step that ends sooner computes nothing. One computation takes about 5 ms at 120 nodes |
+| What if the estimate is wrong? | Make it exact; recall | The root manifest decides. The first recall lifts the pin limit, and the second ends the short wait |
+| A node above the pin limit | Save its other tables; leave it out | Leave it out. Its partial manifest would replace the pinned one, and the next backup would upload all its files again |
+| Which tables count toward that limit? | All; those that a renewal gives a base | The latter. A healthy node with a slightly larger counter table would otherwise be left out for ever |
+| A node that is silent at the audit | Commit it unchecked; store a second root manifest | The second. Coverage `all` would otherwise name an unchecked replica |
+| A purged tombstone | Repeat all snapshots; those of the purging nodes | The latter. The check reads every saved node after its own cut |
+| `system_auth` has one replica | Short wait and a copy of the roles; the former waits | The former waits. A paused node cannot serve its roles, so each short wait would lose some. **A cluster with Cassandra's default therefore gains nothing from this rule** |
+| A node that stays down | 0.5 s in every backup; less | 50 ms if Cassandra has marked it down and the previous backup lacked it. It is still awaited if coverage needs it |
+
+## Gains
+
+`SlowNodeTest` has one of five simulated nodes take long over one step, in virtual time. A backup without a fault takes under 0.6 s there.
+
+| Slow step | 0.3.0, by its rules | Now |
+| --- | --- | --- |
+| Transactions, 14 s | 14 s, and all snapshots again | At most 1.3 s, without a second snapshot of any node |
+| Snapshot, upload or manifest, 60 s | 60 s | The same |
+| Truncation records, 1.9 s | 1.9 s for each of two reads | The same |
+| Audit, 60 s | No such step | The same |
+
+## Tests that changed
+
+Five tests of `FaultCostTest` asserted that a slow node is awaited unless it is catching up. `SlowNodeTest` has each of their histories, with the pin limit
+in place of that flag. They now wait for the slow node only after a write below a quorum, or when coverage needs it.
