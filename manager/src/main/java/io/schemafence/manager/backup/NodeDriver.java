@@ -318,11 +318,14 @@ final class NodeDriver {
     }
 
     private void connect() {
-        callAgent(
-                () -> cluster.readNodeState(member, getStateTimeout()).thenApply(NodeDriver::requireUsable), state -> {
-                    firstState = firstState.or(() -> Optional.of(state));
-                    takeSnapshot(state, true);
-                });
+        callAgent(this::readUsableState, state -> {
+            firstState = firstState.or(() -> Optional.of(state));
+            takeSnapshot(state, true);
+        });
+    }
+
+    private CompletableFuture<NodeState> readUsableState() {
+        return cluster.readNodeState(member, getStateTimeout()).thenApply(NodeDriver::requireUsable);
     }
 
     private static boolean isUsable(NodeState state) {
@@ -358,9 +361,16 @@ final class NodeDriver {
                                 .build()),
                 this::recordSnapshot,
                 (kind, message) -> {
-                    if (!isFresh && (kind.isOutage() || kind.isPermanent())) {
+                    if (!isFresh && (kind == AgentException.Kind.NO_ANSWER || kind == AgentException.Kind.NODE_UNAVAILABLE)) {
                         discardAttempt(Phase.CONNECTING);
                         connect();
+                    } else if (!isFresh && kind.isPermanent()) {
+                        // Another node may answer at this endpoint now.
+                        discardAttempt(Phase.CONNECTING);
+                        callAgent(this::readUsableState, state -> {
+                            phase = Phase.SNAPSHOTTING;
+                            handleFailure(kind, message);
+                        });
                     } else {
                         handleFailure(kind, message);
                     }
