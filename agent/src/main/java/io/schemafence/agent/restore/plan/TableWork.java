@@ -1,6 +1,7 @@
 package io.schemafence.agent.restore.plan;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.TableDefinition;
@@ -33,7 +34,7 @@ public record TableWork(
     private static final int MAX_PREFETCHED_TABLE_BYTES = 8 << 20;
     private static final int DEFINITION_MEMORY_BYTES = 32 << 10;
 
-    /** The description of the extent that a log has in each of up to hundreds of runs. */
+    /** The description of the extent that a log has in each of up to thousands of runs. */
     private static final int LOG_FILE_MEMORY_BYTES = 512;
 
     /** Plans the tasks. If {@code counterSalt} is not empty, counter shards get IDs that are derived from it. */
@@ -60,6 +61,7 @@ public record TableWork(
             }
         }
         Set<Extent> smallExtents = selectSmallExtents(files);
+        addLogSlices(entries, files, smallExtents);
         long memoryBytes = DEFINITION_MEMORY_BYTES
                 + SourceNodes.ENTRY_MEMORY_BYTES * entries.size()
                 + smallExtents.stream().mapToLong(Extents::getContentLength).sum()
@@ -74,6 +76,25 @@ public record TableWork(
     /** Returns {@code counterSalt} for a table of counters, and an empty text for any other. */
     public static String selectCounterSalt(TableDefinition definition, String counterSalt) {
         return definition.getFlagsList().contains("COUNTER") ? counterSalt : "";
+    }
+
+    /** A log has up to one slice for each run. Adjacent tables share those extents, so a batch reads and decompresses each once. */
+    private static void addLogSlices(List<ReplicaEntry> entries, Set<SavedFile> readFiles, Set<Extent> extents) {
+        long totalBytes = extents.stream().mapToLong(Extents::getContentLength).sum();
+        List<SavedFile> logs = entries.stream()
+                .filter(ReplicaEntry::isLog)
+                .flatMap(entry -> entry.files().values().stream())
+                .filter(readFiles::contains)
+                .toList();
+        for (Extent extent : Iterables.concat(Lists.transform(logs, SavedFile::getExtents))) {
+            if (extent.getSliceLength() > 0 && !extents.contains(extent)) {
+                totalBytes += extent.getSliceLength();
+                if (totalBytes > MAX_PREFETCHED_TABLE_BYTES) {
+                    return;
+                }
+                extents.add(extent);
+            }
+        }
     }
 
     /** Prefers the smallest files, because each file that is left out costs a request. */

@@ -2,10 +2,10 @@ package io.schemafence.agent.restore.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An unlinked temporary file for the extent lists of large saved files and of logs. It is created on first use. Thread-safe. */
 public final class ExtentSpool implements Closeable {
+    /** An hour of log can have millions of small messages. */
+    private static final int BUFFER_BYTES = 64 << 10;
+
     private final Path directory;
+    private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+    private long writtenBytes;
 
     /** Not a channel, which the interrupt of one reader would close for all. */
     private @Nullable RandomAccessFile file;
@@ -27,23 +32,19 @@ public final class ExtentSpool implements Closeable {
 
     /** Appends {@code message}, and returns its offset. */
     public synchronized long writeMessage(MessageLite message) {
-        byte[] bytes = message.toByteArray();
-        try {
-            if (file == null) {
-                Path path = Files.createTempFile(directory, "extents-", ".tmp");
-                file = new RandomAccessFile(path.toFile(), "rw");
-                Files.delete(path);
-            }
-            long offset = file.length();
-            file.seek(offset);
-            file.write(Bytes.concat(Ints.toByteArray(bytes.length), bytes));
-            return offset;
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write a temporary file in " + directory + ": " + e, e);
+        long offset = writtenBytes + unwritten.size();
+        unwritten.writeBytes(Ints.toByteArray(message.getSerializedSize()));
+        unwritten.writeBytes(message.toByteArray());
+        if (unwritten.size() >= BUFFER_BYTES) {
+            flushBuffer();
         }
+        return offset;
     }
 
     public synchronized <T> T readMessage(long offset, Parser<T> parser) {
+        if (offset >= writtenBytes) {
+            flushBuffer();
+        }
         try {
             byte[] length = new byte[Integer.BYTES];
             requireNonNull(file).seek(offset);
@@ -53,6 +54,22 @@ public final class ExtentSpool implements Closeable {
             return parser.parseFrom(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read a temporary file in " + directory + ": " + e, e);
+        }
+    }
+
+    private void flushBuffer() {
+        try {
+            if (file == null) {
+                Path path = Files.createTempFile(directory, "extents-", ".tmp");
+                file = new RandomAccessFile(path.toFile(), "rw");
+                Files.delete(path);
+            }
+            file.seek(writtenBytes);
+            file.write(unwritten.toByteArray());
+            writtenBytes += unwritten.size();
+            unwritten.reset();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write a temporary file in " + directory + ": " + e, e);
         }
     }
 

@@ -7,18 +7,24 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.agent.restore.stream.ExtentSpool;
+import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
+import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.LogInput;
 import io.schemafence.protocol.plugin.SstableComponents;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.pack.Blobs;
+import io.schemafence.repository.pack.Extents;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MemoryObjectStore;
 import io.schemafence.store.ObjectStore;
@@ -103,6 +109,27 @@ class SavedLogsTest {
         assertThat(tables.get(55).entries()).isEmpty();
         assertThat(tables.get(TABLE_WITHOUT_BASE).entries()).isEmpty();
         assertThat(readCount).as("requests for indexes and blocks").hasValue(2 * RUN_COUNT);
+    }
+
+    @Test
+    void slicesOfALargeLogAreReadWithThoseOfOtherTables() {
+        StoredFile.Builder log = StoredFile.newBuilder();
+        for (int runIndex = 0; runIndex < 3000; runIndex++) {
+            Extent.Builder extent = log.addExtentsBuilder()
+                    .setBlob(BlobReference.newBuilder()
+                            .setKey("pack-" + runIndex)
+                            .setLength(16 << 10))
+                    .setSliceLength(runIndex % 10 == 0 ? 0 : 4 << 10);
+            log.setSize(log.getSize() + Extents.getContentLength(extent.build()));
+        }
+        SavedFile file = new SavedFile(log.build(), resources.register(new ExtentSpool(directory)));
+        ReplicaEntry entry =
+                ReplicaEntry.createForLog(HOST, LogInput.getDefaultInstance(), file, TokenRanges.WHOLE_RING);
+
+        TableWork work = TableWork.planTable(readTables().get(0).table(), List.of(entry), "");
+
+        assertThat(work.smallExtents()).hasSize((8 << 20) / (4 << 10)).allMatch(extent -> extent.getSliceLength() > 0);
+        assertThat(work.memoryBytes()).isGreaterThan(8 << 20);
     }
 
     @ParameterizedTest
