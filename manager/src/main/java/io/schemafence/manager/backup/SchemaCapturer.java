@@ -56,7 +56,9 @@ public final class SchemaCapturer {
                                 .setKnownBucketDigests(known.getBucketDigests())
                                 .build())
                 .thenApply(response -> {
-                    IndexedSchema schema = known.applyDifference(response.getSchemaDifference());
+                    // A hedged call can have answered meanwhile, with its own instances of the same definitions.
+                    IndexedSchema schema = known.applyDifference(response.getSchemaDifference())
+                            .shareInstances(lastSchema);
                     answeredEndpoints.add(endpoint);
                     lastSchema = schema;
                     return new CapturedMetadata(

@@ -4,6 +4,7 @@ import io.schemafence.protocol.format.BarrierProof;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +15,8 @@ import java.util.stream.Stream;
 final class SchemaFence {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-    /** A node's first capture converts every table, which costs more than computing this many epochs in advance. */
-    private static final int FIRST_CAPTURE_EPOCH_COUNT = 2;
+    /** At 9,000 tables a node's first capture takes 0.8 s, and each epoch that it computes in advance 50 ms. */
+    private static final int FIRST_CAPTURE_EPOCH_COUNT = 16;
 
     private static final int MAX_VALIDATOR_COUNT = 5;
 
@@ -23,7 +24,6 @@ final class SchemaFence {
     private final SchemaCapturer capturer;
     private final List<NodeSnapshot> snapshots;
 
-    /** Newest epoch first, since such a node has the least to catch up on. */
     private final List<String> endpoints;
 
     private final Epoch minimumEpoch;
@@ -37,20 +37,32 @@ final class SchemaFence {
         this.context = context;
         this.snapshots = snapshots;
         capturer = context.dependencies.capturer();
-        endpoints = snapshots.stream()
-                .map(snapshot -> new Candidate(
-                        snapshot.endpoint(),
-                        snapshot.epoch().value()
-                                - (capturer.hasAnswered(snapshot.endpoint()) ? 0 : FIRST_CAPTURE_EPOCH_COUNT)))
-                .sorted(Comparator.comparingLong(Candidate::rank).reversed())
-                .map(Candidate::endpoint)
-                .toList();
+        endpoints = orderEndpoints(snapshots.stream()
+                .map(snapshot ->
+                        new Candidate(snapshot.endpoint(), snapshot.epoch(), capturer.hasAnswered(snapshot.endpoint())))
+                .toList());
         minimumEpoch =
                 snapshots.stream().map(NodeSnapshot::epoch).reduce(context.parameters.requestEpoch(), Epoch::max);
         fillHistoryStart = RestoreOverlap.computeStartEpoch(context.getRequestEpoch(), snapshots);
     }
 
-    private record Candidate(String endpoint, long rank) {}
+    record Candidate(String endpoint, Epoch epoch, boolean hasCaptured) {}
+
+    /**
+     * Orders the nodes by the expected cost of a capture. The node with the newest epoch is at least second, because the others
+     * may have to wait for an entry that they cannot compute in advance.
+     */
+    static List<String> orderEndpoints(List<Candidate> candidates) {
+        List<Candidate> byCost = candidates.stream()
+                .sorted(Comparator.comparingLong(candidate -> (candidate.hasCaptured() ? 0 : FIRST_CAPTURE_EPOCH_COUNT)
+                        - candidate.epoch().value()))
+                .toList();
+        Candidate newest = Collections.max(byCost, Comparator.comparing(Candidate::epoch));
+        return Stream.concat(Stream.of(byCost.get(0), newest), byCost.stream())
+                .map(Candidate::endpoint)
+                .distinct()
+                .toList();
+    }
 
     static SchemaFence start(BackupContext context, List<NodeSnapshot> snapshots) {
         SchemaFence fence = new SchemaFence(context, snapshots);
@@ -66,15 +78,10 @@ final class SchemaFence {
         return lastFailure;
     }
 
-    /** Ends the retries. No proof follows. */
-    void stop() {
-        stopped = true;
-        capture.cancel(false);
-    }
-
     /** Gives up the proof, and returns the newest metadata that a node can provide without one. */
     Optional<CapturedMetadata> captureWithoutProof() throws InterruptedException {
-        stop();
+        stopped = true;
+        capture.cancel(false);
         CompletableFuture<Optional<CapturedMetadata>> metadata = capturer.captureMetadata(
                         context.loop, endpoints, minimumEpoch, context.getRequestEpoch(), fillHistoryStart)
                 .thenApply(Optional::of)

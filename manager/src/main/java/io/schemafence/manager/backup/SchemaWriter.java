@@ -21,15 +21,12 @@ final class SchemaWriter {
 
     /** Returns before the new layer, if there is one, is stored. */
     SchemaWrite startWrite(ProvenSchema proven) throws InterruptedException {
-        context.loop.runUntil(reusableSchema::isDone);
+        Optional<SchemaReference> previous = context.awaitResult(reusableSchema);
         SchemaWrite write = SchemaWrite.start(
                 context,
                 context.dependencies
                         .schemas()
-                        .prepareWrite(
-                                context.writerId,
-                                proven.metadata().schema(),
-                                reusableSchema.join().orElse(null)));
+                        .prepareWrite(context.writerId, proven.metadata().schema(), previous.orElse(null)));
         reusableSchema = write.getStoredReference().thenApply(Optional::of);
         return write;
     }

@@ -20,6 +20,17 @@ class HedgedCaptureTest {
     private final List<Throwable> failures = new ArrayList<>();
 
     @Test
+    void nodeThatHasCapturedBeforeIsPreferredUnlessItIsFarBehind() {
+        assertThat(SchemaFence.orderEndpoints(List.of(
+                        new SchemaFence.Candidate("far behind", new Epoch(50), true),
+                        new SchemaFence.Candidate("first capture", new Epoch(99), false),
+                        new SchemaFence.Candidate("behind", new Epoch(95), true),
+                        new SchemaFence.Candidate("newest", new Epoch(100), false),
+                        new SchemaFence.Candidate("cheapest", new Epoch(98), true))))
+                .containsExactly("cheapest", "newest", "behind", "first capture", "far behind");
+    }
+
+    @Test
     void pausedNodeCostsOneHedgeDelay() throws InterruptedException {
         assertThat(awaitEndpoint("paused", "healthy1", "healthy2")).isEqualTo("healthy1");
         assertThat(loop.getTime()).isEqualTo(Duration.ofMillis(100));

@@ -1,5 +1,6 @@
 package io.schemafence.protocol.format;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
@@ -39,14 +40,14 @@ public final class IndexedSchema {
     private static final class Bucket {
         static final Bucket EMPTY = new Bucket(Map.of(), Map.of());
 
-        final Map<String, KeyspaceDefinition> keyspaces;
-        final Map<ByteString, TableDefinition> tables;
+        final ImmutableMap<String, KeyspaceDefinition> keyspaces;
+        final ImmutableMap<ByteString, TableDefinition> tables;
         final List<TableDefinition> views;
         private volatile @Nullable ByteString digest;
 
         Bucket(Map<String, KeyspaceDefinition> keyspaces, Map<ByteString, TableDefinition> tables) {
-            this.keyspaces = Map.copyOf(keyspaces);
-            this.tables = Map.copyOf(tables);
+            this.keyspaces = ImmutableMap.copyOf(keyspaces);
+            this.tables = ImmutableMap.copyOf(tables);
             views = tables.values().stream().filter(TableDefinition::hasView).toList();
         }
 
