@@ -114,6 +114,10 @@ final class FaultyStore extends ForwardingObjectStore {
 
     @Override
     public Optional<byte[]> find(String key) {
+        // Checkpoints of one position are read in the order of their random names, which must not change the run.
+        if (key.startsWith("catalog/checkpoints/") && environment.partiallyWrittenKeys.contains(key)) {
+            return super.find(key);
+        }
         Optional<byte[]> content =
                 Optional.ofNullable(cachedRecords.get(key)).or(() -> executeRead(() -> super.find(key)));
         content.ifPresent(bytes -> cacheRecord(key, bytes));
