@@ -31,6 +31,7 @@ public record BackupDependencies(
         SchemaCapturer capturer,
         AgentSchemas agentSchemas,
         RootManifestCache rootManifests,
+        SuspectRecorder suspects,
         ClusterOwnership ownership) {
 
     public BackupDependencies(
@@ -53,6 +54,7 @@ public record BackupDependencies(
                 new SchemaCapturer(agents),
                 new AgentSchemas(),
                 new RootManifestCache(store),
+                new SuspectRecorder(store, catalog, storeExecutor),
                 new ClusterOwnership(cluster, catalog, store));
     }
 

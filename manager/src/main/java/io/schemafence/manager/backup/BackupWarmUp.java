@@ -38,6 +38,7 @@ public final class BackupWarmUp {
                 real.capturer(),
                 new AgentSchemas(),
                 new RootManifestCache(store),
+                new SuspectRecorder(store, catalog, real.storeExecutor()),
                 new ClusterOwnership(real.cluster(), catalog, store));
         for (int index = 0; index < RUN_COUNT; index++) {
             runProcedure(dependencies, clock);

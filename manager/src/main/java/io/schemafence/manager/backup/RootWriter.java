@@ -58,7 +58,7 @@ final class RootWriter {
         BackupOutcome timed = outcome.withManifest(addStepTimes(outcome.manifest()));
         context.awaitDurableStart();
         // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
-        createRecorder().recordDamage(context.managerId, context.getSuspectObjects());
+        context.dependencies.suspects().recordSuspects(context.managerId, context.getSuspectObjects());
         BlobReference root = context.awaitResult(CompletableFuture.supplyAsync(
                 () -> context.dependencies.rootManifests().writeManifest(context.writerId, timed.manifest()),
                 context.dependencies.storeExecutor()));
@@ -132,8 +132,8 @@ final class RootWriter {
         requireNoneLost(LostObjects.findLostKeys(context.dependencies.store(), reported.getManifestKeysList()));
         ReferencedObjects needed = new ReferencedObjects();
         needed.addSeries(reported.getSeriesList());
-        List<String> lostKeys =
-                createRecorder().recordLostObjects(context.writerId.value(), needed, reported.getNeededLengthsMap());
+        List<String> lostKeys = new DamageRecorder(context.dependencies.store(), context.dependencies.catalog())
+                .recordLostObjects(context.writerId.value(), needed, reported.getNeededLengthsMap());
         if (!lostKeys.isEmpty()) {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,
@@ -163,9 +163,5 @@ final class RootWriter {
                     .setManifestMillis(getMillis.apply(Step.MANIFEST));
         }
         return timed.build();
-    }
-
-    private DamageRecorder createRecorder() {
-        return new DamageRecorder(context.dependencies.store(), context.dependencies.catalog());
     }
 }
