@@ -21,3 +21,6 @@ so only when space is short.
 Expired rows come from the histogram in `Statistics.db`, and from the first 256 KiB of each memtable image. **A wrong guess:**
 we assumed that every deletion precedes the backup. The histogram rounds up to a minute, so three fresh tombstones were
 reported as 4% expired. That minute now counts only if a known TTL can end in it.
+
+Since the shuffle, each saved node is described once, and the download is the sum of the files that it reads: see
+[restore-planning.md](restore-planning.md).
