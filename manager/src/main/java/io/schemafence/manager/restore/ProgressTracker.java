@@ -88,7 +88,9 @@ final class ProgressTracker {
         RestoreProgress progress = publishProgress(entry.progress().phase());
         boolean isStallChanged =
                 (progress.stallReason() == null) != (entry.progress().stallReason() == null);
-        if (loop.hasElapsed(isStallChanged ? Duration.ofSeconds(5) : RECORD_INTERVAL, lastRecordTime)) {
+        // The agents forget the files that they have skipped at a restart, so those warnings must not wait.
+        boolean isUrgent = isStallChanged || !entry.progress().warnings().containsAll(progress.warnings());
+        if (loop.hasElapsed(isUrgent ? Duration.ofSeconds(5) : RECORD_INTERVAL, lastRecordTime)) {
             try {
                 recordProgress(progress, ByteString.EMPTY);
             } catch (StoreException e) {
