@@ -39,10 +39,10 @@ CPU time of one thread in a new JVM, on a loaded machine; one run each. The ring
 
 | | 120 nodes | 1,000 nodes |
 | --- | --- | --- |
-| Adding up descriptions, loads, batches and readers | 0.5 s | 1.3 s |
+| Adding up descriptions, loads, batches and readers | 0.5 s | 1.5 s |
 | Encoding each node's plan, with gzip for each call | 4.7 s | 40.7 s |
 | The same, with the definitions compressed once (3468aa70) | 0.4 s | 1.3 s |
-| Live heap after both | 25 MiB | 38 MiB |
+| Live heap after both | 25 MiB | 45 MiB |
 
 gRPC compresses on the calling thread, which is the event loop that also creates the schema. So the second row delayed every step.
 
