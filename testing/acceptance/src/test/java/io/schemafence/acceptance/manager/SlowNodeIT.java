@@ -57,7 +57,7 @@ class SlowNodeIT {
 
         JsonNode backup = backUpWithPausedNode();
         for (int id = 0; id < rowCount; id++) {
-            cluster.executeCql("DELETE FROM " + table.getName() + " WHERE id = ?", id);
+            cluster.executeOnNode(1, ConsistencyLevel.QUORUM, "DELETE FROM " + table.getName() + " WHERE id = ?", id);
         }
         resumeNode();
 
