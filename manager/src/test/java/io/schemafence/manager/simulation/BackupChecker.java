@@ -3,7 +3,9 @@ package io.schemafence.manager.simulation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
@@ -31,6 +33,7 @@ final class BackupChecker {
     private final SimulatedCluster cluster;
     private final Map<BackupId, Integer> rowCountsAtRequest = new HashMap<>();
     private final Map<String, Long> logEpochsAtSnapshot = new HashMap<>();
+    private final Map<String, IndexedSchema> checkedSchemasByManifestKey = new HashMap<>();
 
     BackupChecker(ObjectStore store, SimulatedCluster cluster) {
         this.store = store;
@@ -43,6 +46,10 @@ final class BackupChecker {
 
     void recordSnapshot(String attemptId) {
         logEpochsAtSnapshot.put(attemptId, cluster.getEpoch());
+    }
+
+    void recordCheckedSchema(BlobReference manifest, IndexedSchema schema) {
+        checkedSchemasByManifestKey.put(manifest.getKey(), schema);
     }
 
     /** Returns the keys that the restore read. */
@@ -78,6 +85,14 @@ final class BackupChecker {
                         id);
             } else {
                 checkSchema(id, result.schemaEpoch().value(), schema, nodes);
+                root.getNodesList()
+                        .forEach(node -> verify(
+                                checkedSchemasByManifestKey
+                                        .get(node.getManifest().getKey())
+                                        .toSchema()
+                                        .equals(schema),
+                                "promise 2: a node of %s has checked its headers against another schema",
+                                id));
             }
             return readKeys;
         } catch (StoreException e) {

@@ -4,6 +4,8 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.SessionId;
@@ -140,6 +142,10 @@ public final class PromiseChecker extends ForwardingObjectStore {
 
     void recordSnapshot(String attemptId) {
         backupChecker.recordSnapshot(attemptId);
+    }
+
+    void recordCheckedSchema(BlobReference manifest, IndexedSchema schema) {
+        backupChecker.recordCheckedSchema(manifest, schema);
     }
 
     /** Checks that exactly the needed objects are stored. It holds after a cleanup while nothing else runs. */

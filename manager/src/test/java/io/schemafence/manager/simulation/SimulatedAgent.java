@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.agent.AuditRequest;
 import io.schemafence.protocol.agent.AuditResponse;
@@ -7,17 +8,22 @@ import io.schemafence.protocol.agent.AwaitProgressRequest;
 import io.schemafence.protocol.agent.EndBackupRequest;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.FinishAttemptResponse;
+import io.schemafence.protocol.agent.SchemaUpdate;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
 import io.schemafence.protocol.agent.UploadProgress;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.IndexedSchema;
+import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.repository.verify.LostObjects;
+import io.schemafence.store.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A model of the calls in agent.proto. */
 public final class SimulatedAgent {
@@ -27,10 +33,12 @@ public final class SimulatedAgent {
     private final SimulatedNode node;
     private final Map<String, SimulatedAttempt> attemptsByBackup = new HashMap<>();
     private final Map<String, Long> generationsByBackup = new HashMap<>();
+    private Supplier<SchemaStore> schemas;
 
     SimulatedAgent(Environment environment, SimulatedNode node) {
         this.environment = environment;
         this.node = node;
+        schemas = createSchemaCache();
         log = new SimulatedLogStore(environment, node);
     }
 
@@ -39,6 +47,7 @@ public final class SimulatedAgent {
         attemptsByBackup.values().forEach(SimulatedAttempt::stop);
         attemptsByBackup.clear();
         generationsByBackup.clear();
+        schemas = createSchemaCache();
         log.restart();
     }
 
@@ -76,12 +85,34 @@ public final class SimulatedAgent {
             if (progress.getState() != UploadProgress.State.UPLOADED) {
                 throw new AgentException(AgentException.Kind.FAILED, progress.getError());
             }
+            Optional<IndexedSchema> schema = findSchema(request);
+            if (request.hasSchema() && schema.isEmpty()) {
+                return FinishAttemptResponse.newBuilder().setSchemaUnknown(true).build();
+            }
             BlobReference manifest = attempt.writeManifest(request);
+            schema.ifPresent(checked -> environment.checker.recordCheckedSchema(manifest, checked));
             return FinishAttemptResponse.newBuilder()
                     .setManifest(manifest)
                     .setManifestContent(ByteString.copyFrom(environment.store.get(manifest.getKey())))
                     .build();
         });
+    }
+
+    /** Lazy, because the environment creates its nodes before its store. */
+    private Supplier<SchemaStore> createSchemaCache() {
+        return Suppliers.memoize(() -> new SchemaStore(environment.store));
+    }
+
+    private Optional<IndexedSchema> findSchema(FinishAttemptRequest request) {
+        SchemaUpdate update = request.getSchemaUpdate();
+        if (request.hasSchemaUpdate()) {
+            return schemas.get().findUpdated(request.getSchema(), update.getBase(), update.getDelta());
+        }
+        try {
+            return request.hasSchema() ? Optional.of(schemas.get().readIndexed(request.getSchema())) : Optional.empty();
+        } catch (StoreException e) {
+            throw new AgentException(AgentException.Kind.FAILED, "Cannot read the schema: " + e.getMessage());
+        }
     }
 
     /** Looks for no pack, so that it cannot hide a missing pin from the checker. */
