@@ -1,5 +1,7 @@
 # The schema barrier
 
+Since 0.4.0 the barrier has no `SERIAL` read, and more entries are executed in advance: see [lagging-log-followers.md](lagging-log-followers.md).
+
 ## Problem
 
 After the last snapshot, the manager needs an epoch at or after every schema change that was acknowledged so far. A
