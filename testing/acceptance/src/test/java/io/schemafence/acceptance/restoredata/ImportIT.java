@@ -213,11 +213,16 @@ class ImportIT {
 
     @Test
     void fillsANodeThatJoinsDuringTheRestore() throws IOException {
+        // Without a base, this table is saved outside the log, whose packs planning reads.
+        source.executeDdl("CREATE TABLE shop.joined" + BLOB_COLUMNS + UNCOMPRESSED);
+        TableRows.insertBlobs(source, "shop.joined", 7000, 1000, 2000);
+        String joinedId =
+                source.runJson("backup", "--include", "shop.joined").get("id").asText();
         try (TestCluster growing = FIXTURE.startCluster(settings ->
                 settings.nodeCount(1).repository(repository.toUri()).configureNodes(TableRows::extendTimeouts))) {
             String restoreId;
-            try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(backupId, "merged", 2500))) {
-                restoreId = growing.runJson("restore", backupId, "--include", "shop.merged", "--detach")
+            try (Closeable outage = Restores.injectIoError(FIXTURE, findPack(joinedId, "joined", 7500))) {
+                restoreId = growing.runJson("restore", joinedId, "--include", "shop.joined", "--detach")
                         .get("id")
                         .asText();
                 awaitStagingFailure(growing, restoreId);
@@ -230,7 +235,7 @@ class ImportIT {
             JsonNode restore = Restores.awaitEnd(growing, restoreId);
             assertThat(restore.get("status").asText()).isEqualTo("completed");
             assertThat(restore.get("pending_nodes")).isEmpty();
-            assertThat(readRows(growing, "SELECT * FROM shop.merged")).isEqualTo(readSourceRows("merged"));
+            assertThat(readRows(growing, "SELECT * FROM shop.joined")).isEqualTo(readSourceRows("joined"));
         }
     }
 

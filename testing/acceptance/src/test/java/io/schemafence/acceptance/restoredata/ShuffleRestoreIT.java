@@ -70,8 +70,8 @@ class ShuffleRestoreIT {
             backupId =
                     source.runJson("backup", "--require-all-replicas").get("id").asText();
         }
-        target = FIXTURE.createCluster(
-                settings -> store.configureCluster(TopologyRestoreIT.configureRing(settings, 4, 1), "shuffle"));
+        target = FIXTURE.createCluster(settings -> store.configureCluster(
+                TopologyRestoreIT.configureRing(settings, 4, 1).cmsCount(3), "shuffle"));
         injector = FIXTURE.registerResource(new FaultInjector(target, Optional.of(store)));
         target.start();
     }
