@@ -128,13 +128,14 @@ final class FragmentBuild implements SstableDestination {
         if (remaining.isEmpty()) {
             return;
         }
-        SavedSource.Contents contents = source.openContents();
-        StagingResources resources = shared.services().resources();
+        StagingResources resources = shared.services().resources().withoutThrottles();
         resources.enterPipeline();
-        try (Closeable pacing = shared.services().governor().addDownload();
-                StagingPipeline pipeline = new StagingPipeline(
-                        resources, contents.packs(), shared.options(), selectDirectory(), this, downloadedBytes)) {
-            pipeline.stageTables(contents.nodes(), remaining);
+        try (Closeable pacing = shared.services().governor().addDownload()) {
+            SavedSource.Contents contents = source.openContents();
+            try (StagingPipeline pipeline = new StagingPipeline(
+                    resources, contents.packs(), shared.options(), selectDirectory(), this, downloadedBytes)) {
+                pipeline.stageTables(contents.nodes(), remaining);
+            }
         } finally {
             resources.exitPipeline();
         }

@@ -111,7 +111,6 @@ public final class NodeStaging implements Closeable {
                 resources,
                 governor,
                 new DiskReservations(),
-                manifestReaders,
                 listener,
                 channels,
                 new Semaphore(BatchReducer.PREFETCH_BYTES, true));

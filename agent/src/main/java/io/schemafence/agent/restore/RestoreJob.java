@@ -198,14 +198,14 @@ final class RestoreJob implements Closeable {
 
     private void importTable(StagedTable table, Release release) {
         try {
-            StagingArea.Import imported =
-                    new StagingArea.Import(release.targetId(), table.ranges(), table.getTotalBytes());
+            StagingArea.Import imported = new StagingArea.Import(
+                    release.targetId(), table.ranges(), table.getTotalBytes(), stager.listLosses(table.sourceId()));
             Optional<StagingArea.Import> earlier = area.findImport(table.sourceId());
             if (earlier.isPresent() && !earlier.get().targetId().equals(release.targetId())) {
                 throw new IOException(
                         "It was already imported into " + earlier.get().targetId() + ", not " + release.targetId());
             }
-            if (!earlier.equals(Optional.of(imported))) {
+            if (earlier.isEmpty() || !earlier.get().ranges().equals(imported.ranges())) {
                 table.importSstables(services.plugin(), release);
                 area.recordImport(table.sourceId(), imported);
             }

@@ -3,7 +3,6 @@ package io.schemafence.agent.restore;
 import io.schemafence.agent.rate.RateGovernor;
 import io.schemafence.agent.restore.peer.PeerChannels;
 import io.schemafence.agent.restore.peer.PeerListener;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -16,7 +15,7 @@ record RestoreServices(
         StagingResources resources,
         RateGovernor governor,
         DiskReservations reservations,
-        Executor manifestReaders,
+
         PeerListener listener,
         PeerChannels channels,
         Semaphore prefetchPermits) {
@@ -29,7 +28,6 @@ record RestoreServices(
                         resources.withRateLimit(bytesPerSecond),
                         governor,
                         reservations,
-                        manifestReaders,
                         listener,
                         channels,
                         prefetchPermits);

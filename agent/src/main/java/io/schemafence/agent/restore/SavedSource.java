@@ -8,6 +8,7 @@ import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.RangeCache;
 import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TargetDisk;
+import io.schemafence.agent.restore.stream.PacedPackStore;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,8 @@ final class SavedSource implements Closeable {
 
     private final HostId hostId;
     private final List<PlannedTable> restoredTables;
-    private final RestoreServices services;
+    private final PacedPackStore store;
+    private final Executor manifestReaders;
     private final Path directory;
     private final long cacheBytes;
     private final SourceNodes uncachedNodes;
@@ -42,7 +45,7 @@ final class SavedSource implements Closeable {
     private @Nullable Contents contents;
     private boolean hasIndexedLogs;
 
-    /** The node's manifests, and the store from which its packs are read. */
+    /** The node's manifests, and the store from which its packs are read at the permitted rate. */
     record Contents(SourceNodes nodes, ObjectStore packs) {}
 
     /**
@@ -55,16 +58,17 @@ final class SavedSource implements Closeable {
             HostId hostId,
             RootManifest root,
             List<PlannedTable> restoredTables,
-            RestoreServices services,
+            StagingResources staging,
+            Executor manifestReaders,
             Path directory,
             long cacheBytes) {
         this.hostId = hostId;
         this.restoredTables = restoredTables;
-        this.services = services;
+        this.manifestReaders = manifestReaders;
+        store = new PacedPackStore(staging.getStore(), staging.getThrottles());
         this.directory = directory;
         this.cacheBytes = cacheBytes;
-        uncachedNodes = resources.register(
-                new SourceNodes(services.resources().getStore(), root, services.manifestReaders(), directory));
+        uncachedNodes = resources.register(new SourceNodes(store, root, manifestReaders, directory));
     }
 
     /** Returns the tables as this node saved them, in those of {@code ranges} that it replicated. */
@@ -103,22 +107,24 @@ final class SavedSource implements Closeable {
         }
     }
 
+    void cancelReads() {
+        store.cancelReads();
+    }
+
     @Override
     public void close() throws IOException {
         resources.close();
     }
 
     private Contents selectContents() {
-        ObjectStore store = services.resources().getStore();
+
         if (cacheBytes == 0 || uncachedNodes.computeSelectedFraction(hostId, restoredTables) < MIN_CACHED_FRACTION) {
             return new Contents(uncachedNodes, store);
         }
         CachingPackStore cache = new CachingPackStore(store, directory, cacheBytes);
         resources.register(cache::close);
         return new Contents(
-                resources.register(
-                        new SourceNodes(cache, uncachedNodes.getRoot(), services.manifestReaders(), directory)),
-                cache);
+                resources.register(new SourceNodes(cache, uncachedNodes.getRoot(), manifestReaders, directory)), cache);
     }
 
     private ImmutableRangeSet<Long> getOwnedRanges(String keyspace) {

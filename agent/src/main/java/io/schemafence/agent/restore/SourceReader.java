@@ -55,6 +55,8 @@ final class SourceReader implements FragmentSource, Closeable {
     /** The second build keeps the store busy while the first one finishes its last tasks. */
     private static final int BUILD_THREAD_COUNT = 2;
 
+    private static final int MANIFEST_THREAD_COUNT = 16;
+
     private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(5);
 
     /** The cached packs of all saved nodes take at most this fraction of the free space. */
@@ -68,6 +70,11 @@ final class SourceReader implements FragmentSource, Closeable {
     private final LongAdder downloadedBytes = new LongAdder();
     private final ExecutorService builders = StagingPipeline.createThreadPool("restore-reader", BUILD_THREAD_COUNT);
     private final ExecutorService cleaner = StagingPipeline.createThreadPool("restore-cleaner", 1);
+
+    /** Not those of the node, because they wait for the rate limit while they read the packs of a log. */
+    private final ExecutorService manifestReaders =
+            StagingPipeline.createThreadPool("restore-runs", MANIFEST_THREAD_COUNT);
+
     private final Map<HostId, SavedSource> sources = new HashMap<>();
     private final Map<FragmentBuild.Key, FragmentBuild> builds = new LinkedHashMap<>();
     private final Map<FragmentBuild, Thread> runningBuilds = new HashMap<>();
@@ -178,9 +185,12 @@ final class SourceReader implements FragmentSource, Closeable {
         shared.services().listener().removeRestore(restoreId);
         synchronized (this) {
             isClosed = true;
+            sources.values().forEach(SavedSource::cancelReads);
             notifyAll();
         }
         builders.shutdownNow();
+        // A build waits uninterruptibly for each of these tasks. The queued ones fail at their first read.
+        manifestReaders.shutdownNow().forEach(Runnable::run);
         var unused = Uninterruptibles.awaitTerminationUninterruptibly(builders, Duration.ofMinutes(1));
         synchronized (this) {
             schedule = ReaderSchedule.NONE;
@@ -260,7 +270,8 @@ final class SourceReader implements FragmentSource, Closeable {
                         / CACHE_SPACE_DIVISOR
                         / schedule.listLocalSources().size()
                 : 0;
-        return new SavedSource(hostId, root, tables, shared.services(), directory, cacheBytes);
+        return new SavedSource(
+                hostId, root, tables, shared.services().resources(), manifestReaders, directory, cacheBytes);
     }
 
     private synchronized FragmentBuild awaitNextBuild() throws InterruptedException {

@@ -3,8 +3,11 @@ package io.schemafence.agent.restore;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -55,8 +58,8 @@ final class StagingArea implements Closeable {
 
     private final OutputStream journal;
 
-    /** The target table into which an earlier attempt has imported the rows of {@code ranges}. */
-    record Import(TableId targetId, ImmutableRangeSet<Long> ranges, long dataBytes) {}
+    /** The target table into which an earlier attempt has imported the rows of {@code ranges}, except for {@code losses}. */
+    record Import(TableId targetId, ImmutableRangeSet<Long> ranges, long dataBytes, List<SkippedReplica> losses) {}
 
     /**
      * Opens the area, and deletes the files of earlier attempts that the journal does not describe.
@@ -154,6 +157,7 @@ final class StagingArea implements Closeable {
                 .setSourceTableId(sourceId.toBytes())
                 .setImportedTableId(imported.targetId().toBytes())
                 .setImportedBytes(imported.dataBytes())
+                .addAllLosses(Lists.transform(imported.losses(), SkippedReplica::toByteString))
                 .addAllImportedRanges(TokenRanges.toRanges(imported.ranges()))
                 .build());
     }
@@ -197,12 +201,17 @@ final class StagingArea implements Closeable {
                         continue;
                     }
                     appendRecord(record);
+                    List<SkippedReplica> losses = new ArrayList<>();
+                    for (ByteString loss : record.getLossesList()) {
+                        losses.add(SkippedReplica.parseFrom(loss));
+                    }
                     resumedImports.put(
                             tableId,
                             new Import(
                                     TableId.fromBytes(record.getImportedTableId()),
                                     rangeSets.intern(TokenRanges.toRangeSet(record.getImportedRangesList())),
-                                    record.getImportedBytes()));
+                                    record.getImportedBytes(),
+                                    losses));
                 } else if (record.hasPart()) {
                     appendRecord(record);
                     resumedParts

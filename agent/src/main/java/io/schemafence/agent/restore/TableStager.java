@@ -9,6 +9,7 @@ import io.schemafence.agent.restore.plan.ReducePlanner;
 import io.schemafence.agent.restore.plan.SkippedReplicas;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
+import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
@@ -52,6 +53,10 @@ final class TableStager implements SstableDestination {
         this.reservations = reservations;
         this.skippedReplicas = skippedReplicas;
         plan.tables().forEach(table -> assignedRanges.put(table.id(), table.targetRanges()));
+        assignedRanges
+                .keySet()
+                .forEach(tableId ->
+                        area.findImport(tableId).ifPresent(earlier -> skippedReplicas.addLosses(earlier.losses())));
     }
 
     /** Returns the plan's tables without the tokens that an earlier job has imported. */
@@ -106,6 +111,10 @@ final class TableStager implements SstableDestination {
     /** See {@link SkippedReplicas#acceptLoss}. */
     ImmutableRangeSet<Long> acceptLoss(PlannedTable table, List<UnreadableReplicaException> failures) {
         return skippedReplicas.acceptLoss(table, failures);
+    }
+
+    List<SkippedReplica> listLosses(TableId tableId) {
+        return skippedReplicas.listLosses(tableId);
     }
 
     void completeBatch(int batchIndex) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
@@ -27,8 +28,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StagingAreaTest {
     private static final RestoreId RESTORE_ID = new RestoreId("restore-20270108T020000Z-7f3a9c");
     private static final TableId SOURCE_ID = new TableId(new UUID(0, 1));
-    private static final StagingArea.Import IMPORT =
-            new StagingArea.Import(new TableId(new UUID(0, 2)), ImmutableRangeSet.of(Range.openClosed(1L, 5L)), 700);
+    private static final StagingArea.Import IMPORT = new StagingArea.Import(
+            new TableId(new UUID(0, 2)),
+            ImmutableRangeSet.of(Range.openClosed(1L, 5L)),
+            700,
+            List.of(SkippedReplica.newBuilder()
+                    .setReason("pack-1")
+                    .setRowsMissing(true)
+                    .build()));
 
     @TempDir
     Path dataDirectory;

@@ -8,6 +8,7 @@ import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.TableId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -86,6 +87,19 @@ public final class SkippedReplicas {
         return lost;
     }
 
+    /** Returns the reports of the table's missing rows. */
+    public synchronized List<SkippedReplica> listLosses(TableId tableId) {
+        return replicas.values().stream()
+                .filter(replica ->
+                        replica.getRowsMissing() && replica.getSourceTableId().equals(tableId.toBytes()))
+                .toList();
+    }
+
+    /** Repeats the reports of an earlier job, which has imported their table. */
+    public synchronized void addLosses(List<SkippedReplica> losses) {
+        losses.forEach(loss -> replicas.put(List.of(loss), loss));
+    }
+
     public synchronized void addReports(NodeRestoreProgress.Builder progress) {
         progress.addAllSkippedReplicas(replicas.values()).addAllDamagedObjectKeys(damagedKeys);
     }
@@ -115,7 +129,7 @@ public final class SkippedReplicas {
                         .count()
                 < MAX_REPORT_COUNT) {
             replicas.putIfAbsent(
-                    List.of(table.id(), failure.getHostId(), areRowsMissing),
+                    List.of(table.id(), failure.getHostId(), areRowsMissing ? failure.findDamagedKey() : false),
                     SkippedReplica.newBuilder()
                             .setSourceTableId(table.id().toBytes())
                             .setSourceHostId(failure.getHostId().toBytes())
