@@ -62,6 +62,7 @@ final class RunMerger {
         List<RetainedRun> sources = merge.get().sources();
         LogRun range = sources.get(0).getRun().toBuilder()
                 .clearIndex()
+                .clearTableHashes()
                 .setEnd(sources.get(sources.size() - 1).getRun().getEnd())
                 .build();
         try (LogSessions.Write write = context.sessions().startWrite()) {

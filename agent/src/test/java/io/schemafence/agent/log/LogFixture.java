@@ -17,6 +17,7 @@ import io.schemafence.protocol.log.LogRecords;
 import io.schemafence.protocol.log.LogRecords.LogRecord;
 import io.schemafence.protocol.plugin.ClientLatencySample;
 import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ForwardingObjectStore;
@@ -206,6 +207,8 @@ final class LogFixture implements AutoCloseable {
         List<FakeLogPlugin.TableRecord> records = new ArrayList<>();
         for (DataEntry entry : entries) {
             assertThat(entry.getKind()).isEqualTo(DataEntry.Kind.MUTATION_LOG);
+            assertThat(LogRuns.mayHaveRecords(stored.run(), TableId.fromBytes(entry.getTableId())))
+                    .isTrue();
             byte[] file = new PackReader(listed).readFile(Iterables.getOnlyElement(entry.getFilesList()));
             LogRecords.Reader reader = new LogRecords.Reader(CodedInputStream.newInstance(file));
             for (Optional<LogRecord> record = reader.readRecord(); record.isPresent(); record = reader.readRecord()) {

@@ -17,6 +17,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.RetainedRun;
 import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
@@ -233,6 +234,20 @@ class RunMergerTest {
         assertThat(NodeManifestReader.forRun(fixture.objects, run).listEntries(tableId -> true))
                 .hasSize(2 * SOURCE_COUNT)
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void mergedRunMayHaveTheTablesThatItsFirstSourceLacks() throws Exception {
+        storeRuns(SOURCE_COUNT - 1);
+        fixture.plugin.addRecord(2, LogFixture.createUpdate(random, 10));
+        assertThat(fixture.takeCut())
+                .filteredOn(stored -> LogRuns.mayHaveRecords(stored.run(), FakeLogPlugin.getTableId(2)))
+                .hasSize(1);
+
+        fixture.shipper.mergeRuns();
+
+        assertThat(fixture.listRuns()).hasSize(1);
+        fixture.assertCutIsComplete();
     }
 
     @Test

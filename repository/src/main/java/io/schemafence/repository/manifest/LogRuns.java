@@ -1,5 +1,6 @@
 package io.schemafence.repository.manifest;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.format.LogRun;
@@ -8,14 +9,47 @@ import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.nio.ShortBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /** Selects and validates the runs of a node manifest. */
 public final class LogRuns {
+    /** Bounds the size of a manifest. A run with more tables affects much of the node in any case. */
+    private static final int MAX_HASHED_TABLE_COUNT = 512;
+
     private LogRuns() {}
+
+    /** Returns {@code run} with the hashes of {@code tableIds}, which are all tables that it has records of, unless they are many. */
+    public static LogRun addTableHashes(LogRun run, Set<TableId> tableIds) {
+        if (tableIds.size() > MAX_HASHED_TABLE_COUNT) {
+            return run;
+        }
+        ByteBuffer hashes = ByteBuffer.allocate(Short.BYTES * tableIds.size());
+        tableIds.forEach(tableId -> hashes.putShort(computeHash(tableId)));
+        return run.toBuilder()
+                .setTableHashes(ByteString.copyFrom(hashes.flip()))
+                .build();
+    }
+
+    /** Returns false only if the manifest alone shows that {@code run} has no record of the table, so that its loss is harmless. */
+    public static boolean mayHaveRecords(LogRun run, TableId tableId) {
+        ShortBuffer hashes = run.getTableHashes().asReadOnlyByteBuffer().asShortBuffer();
+        short hash = computeHash(tableId);
+        return !run.hasTableHashes() || IntStream.range(0, hashes.limit()).anyMatch(index -> hashes.get(index) == hash);
+    }
+
+    private static short computeHash(TableId tableId) {
+        CRC32 checksum = new CRC32();
+        checksum.update(tableId.toBytes().asReadOnlyByteBuffer());
+        return (short) checksum.getValue();
+    }
 
     /**
      * Returns the runs that hold the records from {@code base} to the manifest's cut.
@@ -41,7 +75,7 @@ public final class LogRuns {
     public static boolean hasRecords(ObjectStore store, NodeManifest manifest, DataEntry baseEntry) {
         TableId tableId = TableId.fromBytes(baseEntry.getTableId());
         return manifest.getLogRunsList().stream()
-                .filter(run -> isReplayed(run, baseEntry.getBase(), manifest.getCut()))
+                .filter(run -> isReplayed(run, baseEntry.getBase(), manifest.getCut()) && mayHaveRecords(run, tableId))
                 .anyMatch(run -> !NodeManifestReader.forRun(store, run)
                         .listEntries(tableId::equals)
                         .isEmpty());

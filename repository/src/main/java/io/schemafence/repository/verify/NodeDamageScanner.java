@@ -105,7 +105,7 @@ final class NodeDamageScanner {
             ScannedSegment segment = segments.computeIfAbsent(run.getIndex(), this::scanSegment);
             if (segment.unreadableKey() != null) {
                 bases.keySet().stream()
-                        .filter(isReplayed)
+                        .filter(tableId -> isReplayed.test(tableId) && LogRuns.mayHaveRecords(run, tableId))
                         .forEach(tableId -> damage.addTable(run.getIndex().getKey(), hostId, tableId));
             }
             for (SuspectExtent suspect : segment.extents()) {

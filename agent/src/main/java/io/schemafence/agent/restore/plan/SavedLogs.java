@@ -105,7 +105,7 @@ final class SavedLogs {
         IndexedNode node = requireNonNull(nodes.get(hostId));
         for (LogRun run : runs) {
             StoreException damage = node.damagedRuns().get(run);
-            if (damage != null) {
+            if (damage != null && LogRuns.mayHaveRecords(run, TableId.fromBytes(baseEntry.getTableId()))) {
                 throw damage;
             }
         }
