@@ -197,6 +197,12 @@ public final class RestoreCampaign implements AutoCloseable {
         if (round.mode() == Mode.NEW_NAME) {
             BackupAuditor.dropKeyspace(session, keyspace);
         }
+        // Until this, which follows every check, a safety backup cannot do without another node.
+        round.getNodeFaults().stream()
+                .filter(fault -> fault.fault().kind() == Fault.Kind.KILL_NODE)
+                .forEach(fault -> cluster.getNode(fault.fault().number())
+                        .runNodetool("repair", "--full", SavedKeyspace.NAME)
+                        .requireSuccess());
         if (!result.hasNonNull("finished_at")) {
             return true;
         }
