@@ -29,7 +29,8 @@ public final class FragmentPrefetcher {
     private static final int MIN_READ_AHEAD_COUNT = 2;
 
     private final PeerReader peers;
-    private final Queue<Chunk> unrequested = new PriorityQueue<>(Comparator.comparingDouble(chunk -> chunk.token));
+    private final Queue<Chunk> unrequested = new PriorityQueue<>(
+            Comparator.<Chunk>comparingDouble(chunk -> chunk.token).thenComparingLong(chunk -> chunk.range.offset()));
     private long heldBytes;
     private int readAheadCount;
     private volatile @Nullable RuntimeException failure;
