@@ -30,6 +30,7 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.OmittedDeletions;
 import io.schemafence.repository.manifest.RootManifests;
+import io.schemafence.repository.pack.CachingPackStore;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.store.ObjectStore;
@@ -47,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,6 +59,9 @@ import java.util.stream.Stream;
  */
 public final class BackupDownloader {
     static final int MANIFEST_THREAD_COUNT = 8;
+
+    private static final long MAX_CACHE_BYTES = 16L << 30;
+    private static final int CACHE_SPACE_DIVISOR = 8;
 
     private final Repository repository;
     private final ObjectStore store;
@@ -72,6 +77,7 @@ public final class BackupDownloader {
      * Downloads and verifies the selected files.
      *
      * @throws IllegalArgumentException if the directory is not empty, a glob matches nothing or the node is unknown
+     * @throws IncompleteDownloadException after it has written the rest, if a saved file is missing or corrupt
      */
     public DownloadResult downloadBackup(DownloadRequest request) throws IOException {
         BackupEntry backup = BackupResolver.resolveNewest(
@@ -113,19 +119,22 @@ public final class BackupDownloader {
                 .distinct()
                 .toList();
         Path output = createEmptyDirectory(request.outputDirectory());
+        Omissions omissions = new Omissions();
         List<NodeDirectory> directories = new ArrayList<>();
         for (SavedNode node : nodes) {
-            directories.add(
-                    downloadNode(root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output));
+            directories.add(downloadNode(
+                    root, HostId.fromBytes(node.getNode().getHostId()), schemas.apply(node), output, omissions));
         }
         if (provenSchema != null) {
             for (RoleCopy copy : root.getRoleCopiesList()) {
                 if (request.node().isEmpty() && request.selection().mayMatchKeyspace(SystemKeyspaces.AUTH)) {
-                    directories.add(downloadNode(root, HostId.fromBytes(copy.getHostId()), provenSchema, output));
+                    directories.add(
+                            downloadNode(root, HostId.fromBytes(copy.getHostId()), provenSchema, output, omissions));
                 }
             }
-            new SchemaFiles(provenSchema).writeFiles(output);
+            new SchemaFiles(provenSchema).writeFiles(omissions.createSchemaDirectory(output));
         }
+        omissions.requireNone(output);
         return new DownloadResult(
                 backup.id().value(),
                 output.toString(),
@@ -162,7 +171,8 @@ public final class BackupDownloader {
                 .toList();
     }
 
-    private NodeDirectory downloadNode(RootManifest root, HostId hostId, ClusterSchema schema, Path output)
+    private NodeDirectory downloadNode(
+            RootManifest root, HostId hostId, ClusterSchema schema, Path output, Omissions omissions)
             throws IOException {
         ExecutorService manifestReaders = Executors.newFixedThreadPool(MANIFEST_THREAD_COUNT);
         SourceNodes sources = new SourceNodes(store, root, manifestReaders, output);
@@ -179,14 +189,18 @@ public final class BackupDownloader {
                     List.of(new TargetDisk(0, TokenRanges.WHOLE_RING))));
         }
         Path path = Files.createDirectory(output.resolve(hostId.toString()), DurableDirectories.MODE);
-        NodeDirectory directory = new NodeDirectory(path);
+        NodeDirectory directory = new NodeDirectory(path, omissions);
         // Like cp, a download leaves syncing to the operating system.
         BuildSstableRequest options = BuildSstableRequest.newBuilder()
                 .setCounterSalt(root.getBackupId())
                 .build();
         try (sources;
-                StagingPipeline pipeline = new StagingPipeline(resources, options, path, directory)) {
-            pipeline.stageTables(sources, tables);
+                CachingPackStore packs =
+                        new CachingPackStore(store, output, computeCacheBytes(sources, hostId, tables, output));
+                SourceNodes cachedSources = new SourceNodes(packs, root, manifestReaders, output);
+                StagingPipeline pipeline =
+                        new StagingPipeline(resources, packs, options, path, directory, new LongAdder())) {
+            pipeline.stageTables(cachedSources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("The download was interrupted", e);
@@ -194,9 +208,15 @@ public final class BackupDownloader {
             manifestReaders.shutdownNow();
         }
         if (!root.hasSchema()) {
-            new SchemaFiles(schema).writeFiles(path);
+            new SchemaFiles(schema).writeFiles(omissions.createSchemaDirectory(path));
         }
         return directory;
+    }
+
+    private static long computeCacheBytes(SourceNodes sources, HostId hostId, List<PlannedTable> tables, Path output) {
+        return sources.computeSelectedFraction(hostId, tables) < CachingPackStore.MIN_SELECTED_FRACTION
+                ? 0
+                : Math.min(MAX_CACHE_BYTES, output.toFile().getUsableSpace() / CACHE_SPACE_DIVISOR);
     }
 
     private ClusterSchema readNodeSchema(SavedNode node) {

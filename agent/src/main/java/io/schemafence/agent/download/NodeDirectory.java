@@ -22,10 +22,12 @@ import java.util.concurrent.atomic.LongAdder;
 /** Receives one node's SSTables in the layout that Cassandra's tools expect: KEYSPACE/TABLE. */
 final class NodeDirectory implements SstableDestination {
     private final Path directory;
+    private final Omissions omissions;
     private final AtomicLong sstableCount = new AtomicLong();
     private final LongAdder totalBytes = new LongAdder();
 
-    NodeDirectory(Path directory) {
+    NodeDirectory(Path directory, Omissions omissions) {
+        this.omissions = omissions;
         this.directory = directory;
     }
 
@@ -36,7 +38,16 @@ final class NodeDirectory implements SstableDestination {
         Path tableDirectory =
                 directory.resolve(checkName(definition.getKeyspace())).resolve(checkName(definition.getName()));
         Path taskDirectory = Files.createTempDirectory(Files.createDirectories(tableDirectory), "task-");
-        BuildResult result = factory.buildSstables(taskDirectory);
+        try {
+            BuildResult result = factory.buildSstables(taskDirectory);
+            moveSstables(result, tableDirectory);
+            return result;
+        } finally {
+            MoreFiles.deleteRecursively(taskDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void moveSstables(BuildResult result, Path tableDirectory) throws IOException {
         for (StagedSstable sstable : result.getSstablesList()) {
             String name = sstable.getName().replaceFirst("-\\d+-", "-" + sstableCount.incrementAndGet() + "-");
             for (Map.Entry<String, Long> component :
@@ -47,14 +58,20 @@ final class NodeDirectory implements SstableDestination {
                 totalBytes.add(component.getValue());
             }
         }
-        MoreFiles.deleteRecursively(taskDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-        return result;
     }
 
     /** A download has one directory for each node, so no other replica can stand in. */
     @Override
+    public boolean tryOmitInput(PlannedTable table, UnreadableReplicaException failure) {
+        omissions.addFailure(table, failure);
+        return true;
+    }
+
+    /** Leaves out the table, whose list of files is unreadable. */
+    @Override
     public PlannedTable skipReplica(PlannedTable table, UnreadableReplicaException failure) {
-        throw failure;
+        omissions.addFailure(table, failure);
+        return table.skipReplica(failure.getHostId(), failure.getRanges(), Map.of());
     }
 
     @Override

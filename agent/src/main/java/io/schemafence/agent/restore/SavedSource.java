@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One saved node, as its reader sees it during a restore. Thread-safe. */
 final class SavedSource implements Closeable {
     /** Packs are read whole if the restore has this share of the node's bytes and tokens. */
-    static final double MIN_CACHED_FRACTION = 0.5;
+    static final double MIN_CACHED_FRACTION = CachingPackStore.MIN_SELECTED_FRACTION;
 
     private final HostId hostId;
     private final List<PlannedTable> restoredTables;

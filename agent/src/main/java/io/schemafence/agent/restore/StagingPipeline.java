@@ -82,7 +82,7 @@ public final class StagingPipeline implements Closeable {
     }
 
     /** Creates a pipeline that reads packs from {@code packs}, and adds what it has read to {@code downloadedBytes}. */
-    StagingPipeline(
+    public StagingPipeline(
             StagingResources resources,
             ObjectStore packs,
             BuildSstableRequest options,

@@ -3,9 +3,11 @@ package io.schemafence.cli.backup;
 import static io.schemafence.protocol.input.InvalidInputException.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import io.schemafence.agent.download.BackupDownloader;
 import io.schemafence.agent.download.DownloadRequest;
 import io.schemafence.agent.download.DownloadResult;
+import io.schemafence.agent.download.IncompleteDownloadException;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
 import io.schemafence.cli.command.ExitCode;
@@ -13,6 +15,7 @@ import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import io.schemafence.manager.api.ApiException;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
@@ -21,6 +24,7 @@ import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,17 +62,21 @@ final class DownloadCommand extends Subcommand {
                     repository.getStore(), repository.getCatalog().read(), backup, tables);
             resolved.warnings().forEach(warning -> getOutput().printMessage("warning: " + warning));
             BackupDownloader downloader = new BackupDownloader(repository, worker);
+            String actor = "user:" + System.getProperty("user.name");
             DownloadResult result;
             try {
                 result = downloader.downloadBackup(
                         new DownloadRequest(resolved.backup().id(), outputDirectory, tables, node));
+            } catch (IncompleteDownloadException e) {
+                findRecorder(repository)
+                        .ifPresent(
+                                recorder -> recorder.recordKeys(actor, e.getDamagedKeys(), List.of(resolved.backup())));
+                throw new ApiException(
+                        HttpURLConnection.HTTP_CONFLICT, "backup_damaged", String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
-                Catalog catalog = repository.getCatalog();
-                if (catalog.isOriginal(catalog.getCachedState())) {
-                    new DamageRecorder(repository.getStore(), catalog)
-                            .recordCause("user:" + System.getProperty("user.name"), e, List.of(resolved.backup()));
-                }
-                throw e;
+                findRecorder(repository)
+                        .ifPresent(recorder -> recorder.recordCause(actor, e, List.of(resolved.backup())));
+                throw classifyFailure(e);
             }
             getOutput().printResult(result, DownloadCommand::renderResult);
             if (!result.droppedTables().isEmpty()) {
@@ -76,6 +84,25 @@ final class DownloadCommand extends Subcommand {
             }
         }
         return ExitCode.SUCCESS;
+    }
+
+    /** Returns empty for a copy of the repository, in which no damage is recorded. */
+    private static Optional<DamageRecorder> findRecorder(Repository repository) {
+        Catalog catalog = repository.getCatalog();
+        return catalog.isOriginal(catalog.getCachedState())
+                ? Optional.of(new DamageRecorder(repository.getStore(), catalog))
+                : Optional.empty();
+    }
+
+    /** The failure of a table wraps the store's or the disk's, which determines the reason code. */
+    private static ApiException classifyFailure(Exception failure) {
+        ApiException own = ApiException.from(failure);
+        return Throwables.getCausalChain(failure).stream()
+                .map(ApiException::from)
+                .filter(cause -> !cause.getReasonCode().equals(ApiException.INTERNAL_ERROR))
+                .findFirst()
+                .map(cause -> new ApiException(cause.getHttpStatus(), cause.getReasonCode(), own.getReason()))
+                .orElse(own);
     }
 
     private static SstableWorker launchWorker() throws IOException {

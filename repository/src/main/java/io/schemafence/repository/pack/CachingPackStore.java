@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>It must be the outermost store of a {@link PackReader}, which tells it of bytes that fail their checksum.
  */
 public final class CachingPackStore extends ForwardingObjectStore {
+    /** A reader that needs less than this share of a node's bytes does better without a cache. */
+    public static final double MIN_SELECTED_FRACTION = 0.5;
+
     /** Of a larger pack, only this prefix is cached. */
     static final int MAX_PACK_BYTES = 20 << 20;
 

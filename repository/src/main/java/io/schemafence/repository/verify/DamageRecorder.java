@@ -153,6 +153,11 @@ public final class DamageRecorder {
                 keys.add(corrupt.getKey());
             }
         }
+        recordKeys(actor, keys, points);
+    }
+
+    /** Like {@link #recordCause(String, Throwable, List)}, for the keys of several failures. */
+    public void recordKeys(String actor, Collection<String> keys, List<BackupEntry> points) {
         try {
             recordDamage(actor, ReferencedObjects.ofKeys(keys), points);
         } catch (StoreException e) {
