@@ -1,5 +1,7 @@
 package io.schemafence.repository.pack;
 
+import io.schemafence.repository.encryption.Keysets;
+import io.schemafence.repository.encryption.EncryptingObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +142,19 @@ class CachingPackStoreTest {
             assertThatThrownBy(() -> assertReadable(cache, packIndex, 1)).isInstanceOf(CorruptObjectException.class);
             assertReadable(cache, packIndex, 0);
         }
+    }
+
+    @Test
+    void encryptedPackIsDownloadedOnce(@TempDir Path keyDirectory) throws IOException {
+        Path keyFile = keyDirectory.resolve("keyset.json");
+        Keysets.createKeyFile(keyFile);
+        ObjectStore encrypted = new EncryptingObjectStore(store, keyFile);
+        encrypted.put(getKey(PACK_COUNT), content);
+        CachingPackStore cache = new CachingPackStore(encrypted, directory, 1L << 30);
+
+        IntStream.range(0, EXTENT_COUNT).forEach(index -> assertReadable(cache, PACK_COUNT, index));
+
+        assertThat(requestCount).hasValue(1);
     }
 
     @Test
