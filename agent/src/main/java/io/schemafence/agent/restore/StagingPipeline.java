@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.agent.restore.plan.PlannedTable;
+import io.schemafence.agent.restore.plan.ReplicaEntry;
 import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
@@ -176,9 +177,14 @@ public final class StagingPipeline implements Closeable {
 
     private TableWork planTable(SourceNodes sources, SourceNodes.TableEntries entries) {
         PlannedTable table = entries.table();
+        List<ReplicaEntry> readable = new ArrayList<>(entries.entries());
         try {
             for (UnreadableReplicaException failure : entries.failures()) {
-                table = destination.skipReplica(table, failure);
+                if (!failure.getIntactEntries().isEmpty() && destination.tryOmitInput(table, failure)) {
+                    readable.addAll(failure.getIntactEntries());
+                } else {
+                    table = destination.skipReplica(table, failure);
+                }
             }
         } catch (RuntimeException e) {
             throw new TableRestoreException(table.getQualifiedName(), e);
@@ -188,9 +194,7 @@ public final class StagingPipeline implements Closeable {
                         .equals(entries.table().sourceRanges().keySet())
                 ? TableWork.planTable(
                         table,
-                        entries.entries().stream()
-                                .filter(destination::acceptsEntry)
-                                .toList(),
+                        readable.stream().filter(destination::acceptsEntry).toList(),
                         options.getCounterSalt(),
                         options.hasFragmentOutput())
                 : planTable(sources, sources.readEntries(List.of(table)).get(0));

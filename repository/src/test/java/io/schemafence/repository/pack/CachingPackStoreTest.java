@@ -1,12 +1,12 @@
 package io.schemafence.repository.pack;
 
-import io.schemafence.repository.encryption.Keysets;
-import io.schemafence.repository.encryption.EncryptingObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.schemafence.protocol.format.Extent;
+import io.schemafence.repository.encryption.EncryptingObjectStore;
+import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MemoryObjectStore;

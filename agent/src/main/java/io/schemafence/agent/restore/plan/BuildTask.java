@@ -10,6 +10,7 @@ import io.schemafence.protocol.plugin.DiskContents;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The work of one call of the worker, which yields SSTables in one data directory.
@@ -62,11 +63,14 @@ public record BuildTask(
         return Math.round(outputBytes + Math.min(logBytes, outputBytes / 2 + (double) disk.getSpareBytes()));
     }
 
-    /** Returns the task without the input that has caused {@code failure}, or empty if it has no other. */
+    /** Returns the task without the input that has caused {@code failure}, or empty if it has no other. A log keeps its intact files. */
     public Optional<BuildTask> omitInput(UnreadableReplicaException failure) {
         ReplicaEntry unreadable = failure.findEntry().orElseThrow();
         return Optional.of(inputs.stream()
-                        .filter(input -> !input.source().equals(unreadable))
+                        .flatMap(input -> input.source().equals(unreadable)
+                                ? failure.findDamagedKey().flatMap(unreadable::omitLogFiles).stream()
+                                        .map(log -> TaskInput.createForMerge(log, input.ranges()))
+                                : Stream.of(input))
                         .toList())
                 .filter(remaining -> !remaining.isEmpty())
                 .map(remaining -> new BuildTask(copy, remaining, expectedBytes, directoryIndex, disk));

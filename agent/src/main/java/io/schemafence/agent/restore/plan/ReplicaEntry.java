@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -7,13 +9,18 @@ import com.google.common.collect.Range;
 import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.SerializationHeader;
 import io.schemafence.protocol.format.StoredFile;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.LogInput;
 import io.schemafence.protocol.plugin.SstableComponents;
+import io.schemafence.repository.pack.Extents;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -80,6 +87,52 @@ public record ReplicaEntry(
                 data.getSize(),
                 TokenRanges.WHOLE_RING.span(),
                 ownedRanges);
+    }
+
+    /** Returns this log without its files that need the object {@code key}, or empty if it is no log or that is all or none. */
+    Optional<ReplicaEntry> omitLogFiles(String key) {
+        if (log.isEmpty()) {
+            return Optional.empty();
+        }
+        SavedFile data = requireNonNull(files.get(SstableComponents.DATA));
+        LogInput.Builder remaining = log.get().toBuilder().clearFileSizes().clearMessagingVersions();
+        List<Extent> remainingExtents = new ArrayList<>();
+        Iterator<Extent> extents = data.getExtents().iterator();
+        for (int index = 0; index < log.get().getFileSizesCount(); index++) {
+            List<Extent> fileExtents = new ArrayList<>();
+            for (long byteCount = 0; byteCount < log.get().getFileSizes(index) && extents.hasNext(); ) {
+                Extent extent = extents.next();
+                fileExtents.add(extent);
+                byteCount += Extents.getContentLength(extent);
+            }
+            if (fileExtents.stream()
+                    .noneMatch(extent -> extent.getBlob().getKey().equals(key))) {
+                remaining
+                        .addFileSizes(log.get().getFileSizes(index))
+                        .addMessagingVersions(log.get().getMessagingVersions(index));
+                remainingExtents.addAll(fileExtents);
+            }
+        }
+        return remainingExtents.isEmpty() || remainingExtents.size() == data.getExtentCount()
+                ? Optional.empty()
+                : Optional.of(createForLog(hostId, remaining.build(), data.selectExtents(remainingExtents), validRanges)
+                        .markIncomplete(key));
+    }
+
+    /** Gives a log that lacks files another name, so that its staged result never passes for that of the whole log. */
+    ReplicaEntry markIncomplete(String cause) {
+        return isLog()
+                ? new ReplicaEntry(
+                        hostId,
+                        name + "-" + size + "-without-" + cause,
+                        false,
+                        log,
+                        header,
+                        files,
+                        size,
+                        bounds,
+                        validRanges)
+                : this;
     }
 
     public boolean isLog() {

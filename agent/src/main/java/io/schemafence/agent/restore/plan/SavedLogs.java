@@ -99,16 +99,23 @@ final class SavedLogs {
             DataEntry baseEntry,
             ImmutableRangeSet<Long> ownedRanges) {
         List<LogRun> runs = LogRuns.selectRuns(manifestKey, manifest, baseEntry.getBase());
-        if (runs.isEmpty()) {
-            return Optional.empty();
-        }
-        IndexedNode node = requireNonNull(nodes.get(hostId));
         for (LogRun run : runs) {
-            StoreException damage = node.damagedRuns().get(run);
+            StoreException damage =
+                    requireNonNull(nodes.get(hostId)).damagedRuns().get(run);
             if (damage != null && LogRuns.mayHaveRecords(run, TableId.fromBytes(baseEntry.getTableId()))) {
                 throw damage;
             }
         }
+        return runs.isEmpty() ? Optional.empty() : findIntactLog(hostId, manifest, baseEntry, ownedRanges);
+    }
+
+    /** Like {@link #findLog}, but leaves out the runs that are missing or damaged. */
+    Optional<ReplicaEntry> findIntactLog(
+            HostId hostId, NodeManifest manifest, DataEntry baseEntry, ImmutableRangeSet<Long> ownedRanges) {
+        if (manifest.getLogRunsCount() == 0) {
+            return Optional.empty();
+        }
+        IndexedNode node = requireNonNull(nodes.get(hostId));
         LogInput.Builder log = LogInput.newBuilder()
                 .setHeader(baseEntry.getHeader())
                 .setReplayFrom(baseEntry.getBase().getReplayFrom())

@@ -16,6 +16,7 @@ import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TokenRanges;
@@ -307,19 +308,7 @@ public final class SourceNodes implements Closeable {
 
     private List<TableEntries> readNodeEntries(HostId hostId, List<PlannedTable> tables) {
         Map<TableId, TableEntries> results = createResults(tables);
-        Optional<StoreException> damage = DamagedObjects.catchDamage(() -> forEachEntry(hostId, tables, entry -> {
-            TableEntries result = requireNonNull(results.get(TableId.fromBytes(entry.getTableId())));
-            ImmutableRangeSet<Long> ownedRanges =
-                    requireNonNull(result.table().sourceRanges().get(hostId));
-            if (entry.getKind() == DataEntry.Kind.TABLE_BASE) {
-                String manifestKey =
-                        requireNonNull(manifestReferences.get(hostId)).getKey();
-                logs.findLog(hostId, manifestKey, openManifest(hostId).getManifest(), entry, ownedRanges)
-                        .ifPresent(result.entries()::add);
-            } else {
-                result.entries().add(ReplicaEntry.create(hostId, entry, ownedRanges, spool));
-            }
-        }));
+        Optional<StoreException> damage = DamagedObjects.catchDamage(() -> addEntries(hostId, tables, results, false));
         if (damage.isEmpty()) {
             return List.copyOf(results.values());
         }
@@ -329,7 +318,40 @@ public final class SourceNodes implements Closeable {
                     .flatMap(table -> readNodeEntries(hostId, List.of(table)).stream())
                     .toList();
         }
-        return List.of(describeDamage(hostId, tables.get(0), damage.get()));
+        PlannedTable table = tables.get(0);
+        Map<TableId, TableEntries> intact = createResults(tables);
+        if (DamagedObjects.catchDamage(() -> addEntries(hostId, tables, intact, true))
+                .isPresent()) {
+            return List.of(describeDamage(hostId, table, damage.get()));
+        }
+        return List.of(new TableEntries(
+                table,
+                List.of(),
+                List.of(UnreadableReplicaException.forLogRun(
+                        hostId,
+                        selectRanges(table, hostId),
+                        damage.get(),
+                        requireNonNull(intact.get(table.id())).entries()))));
+    }
+
+    private void addEntries(
+            HostId hostId, List<PlannedTable> tables, Map<TableId, TableEntries> results, boolean omitsDamagedRuns) {
+        forEachEntry(hostId, tables, entry -> {
+            TableEntries result = requireNonNull(results.get(TableId.fromBytes(entry.getTableId())));
+            ImmutableRangeSet<Long> ownedRanges =
+                    requireNonNull(result.table().sourceRanges().get(hostId));
+            if (entry.getKind() == DataEntry.Kind.TABLE_BASE) {
+                String manifestKey =
+                        requireNonNull(manifestReferences.get(hostId)).getKey();
+                NodeManifest manifest = openManifest(hostId).getManifest();
+                Optional<ReplicaEntry> log = omitsDamagedRuns
+                        ? logs.findIntactLog(hostId, manifest, entry, ownedRanges)
+                        : logs.findLog(hostId, manifestKey, manifest, entry, ownedRanges);
+                log.ifPresent(result.entries()::add);
+            } else {
+                result.entries().add(ReplicaEntry.create(hostId, entry, ownedRanges, spool));
+            }
+        });
     }
 
     private static TableEntries describeDamage(HostId hostId, PlannedTable table, StoreException damage) {

@@ -5,6 +5,7 @@ import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.protocol.agent.UnreadableRanges;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +17,7 @@ public final class UnreadableReplicaException extends RuntimeException {
     private final ImmutableRangeSet<Long> ranges;
     private final transient Optional<String> damagedKey;
     private final transient Optional<ReplicaEntry> entry;
+    private transient List<ReplicaEntry> intactEntries = List.of();
 
     public UnreadableReplicaException(HostId hostId, ImmutableRangeSet<Long> ranges, String fileName, Throwable cause) {
         this(hostId, ranges, fileName, cause, Optional.empty());
@@ -41,6 +43,21 @@ public final class UnreadableReplicaException extends RuntimeException {
         this.ranges = ranges;
         damagedKey = Optional.of(report.getObjectKey()).filter(key -> !key.isEmpty());
         entry = Optional.empty();
+    }
+
+    /** Returns the failure to read the index of a run. {@code intactEntries} are all files of the table but those of such runs. */
+    static UnreadableReplicaException forLogRun(
+            HostId hostId, ImmutableRangeSet<Long> ranges, Throwable cause, List<ReplicaEntry> intactEntries) {
+        var failure = new UnreadableReplicaException(hostId, ranges, "The log", cause);
+        failure.intactEntries = intactEntries.stream()
+                .map(entry -> entry.markIncomplete("index"))
+                .toList();
+        return failure;
+    }
+
+    /** Returns what remains of the node's table if the failure is that of {@link #forLogRun}, and otherwise nothing. */
+    public List<ReplicaEntry> getIntactEntries() {
+        return intactEntries;
     }
 
     /** Returns the same failure in only {@code selected}. */

@@ -61,6 +61,19 @@ public final class SavedFile {
         return pages.isEmpty() ? inlineExtents : Iterables.concat(Lists.transform(pages, this::readPage));
     }
 
+    /** Returns the concatenation of {@code extents}, which are some of this file's. */
+    public SavedFile selectExtents(List<Extent> extents) {
+        return new SavedFile(
+                StoredFile.newBuilder()
+                        .setName(name)
+                        .setSize(extents.stream()
+                                .mapToLong(Extents::getContentLength)
+                                .sum())
+                        .addAllExtents(extents)
+                        .build(),
+                spool);
+    }
+
     /** Returns the extent that holds the byte at {@code offset}, and then up to {@code maxCount - 1} of those that follow it. */
     public List<Piece> findPieces(long offset, int maxCount) throws EOFException {
         long start = 0;

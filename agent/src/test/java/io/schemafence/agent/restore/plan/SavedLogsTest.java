@@ -90,6 +90,7 @@ class SavedLogsTest {
                     .setSize(runIndex + 1L)
                     .addExtentsBuilder()
                     .getBlobBuilder()
+                    .setKey("pack-" + runIndex)
                     .setLength(runIndex + 1L);
             manifest.addLogRunsBuilder()
                     .setStart(10L * runIndex)
@@ -138,6 +139,21 @@ class SavedLogsTest {
         manifest.removeLogRuns(runIndex);
 
         assertUnreadableBefore(Math.min(55, 10 * runIndex + 10), "manifest");
+    }
+
+    @Test
+    void incompleteResultKeepsTheLogFilesOfOtherRunsAndPacks() {
+        store.delete(List.of("run-1"));
+
+        ReplicaEntry log =
+                readTables().get(0).failures().get(0).getIntactEntries().get(0);
+        ReplicaEntry withoutPack = log.omitLogFiles("pack-3").orElseThrow();
+
+        assertThat(log.log().orElseThrow().getFileSizesList()).containsExactly(1L, 3L, 4L, 5L, 6L);
+        assertThat(withoutPack.log().orElseThrow().getFileSizesList()).containsExactly(1L, 3L, 5L, 6L);
+        assertThat(withoutPack.size()).isEqualTo(15);
+        assertThat(withoutPack.name()).isNotEqualTo(log.name());
+        assertThat(withoutPack.omitLogFiles("pack-3")).isEmpty();
     }
 
     @Test

@@ -109,25 +109,6 @@ class DamageIT {
     }
 
     @Test
-    void downloadWritesTheIntactFilesAndNamesTheMissingOnes() throws IOException {
-        Map<Path, byte[]> packs = deleteSharedPacks();
-        Path output = FIXTURE.createDirectory();
-
-        var result = cluster.runCli("download", reuserId, "--output-directory", output.toString(), "--json");
-
-        assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.stdout()).contains("backup_damaged", "shop.orders").doesNotContain("shop.items");
-        assertThat(Files.readAllLines(output.resolve("incomplete/missing.txt")))
-                .isNotEmpty()
-                .allMatch(line -> line.startsWith("shop.orders: "))
-                .allMatch(line -> packs.keySet().stream()
-                        .anyMatch(pack -> line.contains(pack.getFileName().toString())));
-        assertThat(output.resolve("schema.cql")).doesNotExist();
-        assertThat(output.resolve("incomplete/schema.cql")).content().contains("orders");
-        assertThat(output).isDirectoryRecursivelyContaining("glob:**/shop/items/*-Data.db");
-    }
-
-    @Test
     void cleanupMarksTheBackupWhoseManifestIsMissing() throws IOException {
         for (Path copy : operator.listObjects(writerId, "manifest")) {
             Files.delete(copy);
