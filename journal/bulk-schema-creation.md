@@ -58,6 +58,8 @@ time, one batch is parsed while another is applied, a member catches up once, an
 These four were not timed one by one. On a loaded machine before them, the checks of 1,000 tables took 5.2 s and removing
 the marks 3.7 s; in the runs above, 2.1 to 2.8 s and about 1 s. Removing all marks in one entry came after those runs.
 
+[Creating 9,000 tables on 120 nodes](schema-creation-at-scale.md) has the costs that grow with the ring, and today's figures.
+
 ## Sharing the log
 
 Back-to-back batches starve other clients. Four nodes, three CMS members, 1,000 tables, and one `ALTER TABLE` a second, on a

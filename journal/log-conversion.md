@@ -3,7 +3,7 @@
 ## Problem
 
 A restore converted a log at 21 MB/s for each core, worker and agent together: 30 tables, 625 MB. An hour of the largest node's peak log, from three replicas, is 2.4 core-hours.
-The goal was three times that rate. **It is missed**: the same work takes 1.8 times less CPU.
+The goal was three times that rate. **It is missed**: a whole `download` of 490 MB of log takes 29, 29 and 29 s of CPU, against 46, 51 and 60 s with 0.3.0 in alternate runs. That is 1.8 times.
 
 All figures are CPU time on a 32-core machine with a load average of 30 to 90, so they have about 10% noise.
 
@@ -62,7 +62,7 @@ Together they gave 61 to 74 MB/s against 61 to 75, and were removed. The time mo
 
 ## What stands in the way
 
-Cassandra's writer and decoder are now 55 to 60% of the worker's time, and LZ4 alone is 13%. Three times would need a transcoder from the commit log's encoding to that of
+Cassandra's writer and decoder are now about 60% of the worker's time, and LZ4 alone is 13%. Three times would need a transcoder from the commit log's encoding to that of
 `Data.db`, with its index and statistics, that builds no row objects. That is a second implementation of both formats, for the case of one update for each partition.
 
 The shuffle gains more than any of this: each saved log is now read and sorted once, where every target that shared a range with its node used to scan it.

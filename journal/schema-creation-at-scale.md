@@ -30,6 +30,9 @@ The first two rows would keep three members with two cores busy for about as lon
 | A catch-up first asks a quorum whether a later entry exists | The 2.7 s above |
 | Validation runs on all CMS members | Planning took 5.4 s instead of 8.6 s with two members, together with other changes to it |
 
+An insert can time out and still take effect. The plugin then reads that epoch at `QUORUM` and compares the entry's ID, which has 32 random bits. A `SERIAL` read was rejected, because it makes
+[other clients' statements commit twice](schema-barrier.md). No run had more than three nodes, so the gain at 120 is calculated.
+
 | Two nodes, both CMS members, 4.5 GB of heap | 0.3.0 | Now |
 | --- | --- | --- |
 | Whole restore | 156 s | 90 s |
@@ -53,7 +56,18 @@ collection took 12.5 s, and the three phases 73 s.
 
 ## Stock metrics
 
-STOCK
+The benchmark's nodes register no table MBeans and no meter rates. One node with stock metrics, G1, C2, four processors and 10 GB of heap:
 
-While a node applies a batch, it applies no other entry, so another client's schema change waits up to a minute on such nodes. That was half as long with eight batches. Bulk entries are used
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| Whole restore, at a load average of about 55 | 179 s | 176 s |
+| The same at 110 | Not run | 202 s |
+| Creating the tables; removing the marks | 158 s; 8 s | 159 s; 7 s |
+| CPU of the log follower; of the collector | 91 s; 69 s | 85 s; 59 s |
+| Heap in use afterwards | 4.2 GiB | 4.1 GiB |
+
+A single node gains nothing, as expected. `TableMetrics` is 82% of the follower, and half of that is the copy of the list of all meters for each new one. That list is a `static final`
+field, which the plugin does not replace in a production node.
+
+While a node applies a batch, it applies no other entry, so another client's schema change waits 45 to 60 s on such nodes. That was half as long with eight batches. Bulk entries are used
 only while the cluster has no other user table, and the first such table ends them.
