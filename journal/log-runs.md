@@ -3,6 +3,8 @@
 A cut must have all of the log in the repository within a fraction of a second, at up to 17 MB/s and 9,000 active tables,
 without raising client latency. An idle node may make five store requests a minute.
 
+The layout of a run and its merges have [changed since](log-shipping.md).
+
 ## Decisions
 
 | Question | Choice | Rejected, and why |
