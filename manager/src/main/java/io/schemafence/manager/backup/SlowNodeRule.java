@@ -90,11 +90,13 @@ final class SlowNodeRule {
             return false;
         }
         PlacementHistory history = placement.get().response().getPlacementHistory();
-        // A node that omits more tables from a point than the others do cannot stand in for one of them.
-        int unsavedCount =
-                nodes.stream().mapToInt(NodeDriver::getUnsavedTableCount).min().orElseThrow();
+        // A node that omits more tables from a point than most others do cannot stand in for one of them.
+        int medianCount = nodes.stream()
+                .mapToInt(NodeDriver::getUnsavedTableCount)
+                .sorted()
+                .toArray()[(nodes.size() - 1) / 2];
         Map<HostId, SavedReplica> saved =
-                describeReplicas(nodes.stream().filter(node -> node.getUnsavedTableCount() == unsavedCount), history);
+                describeReplicas(nodes.stream().filter(node -> node.getUnsavedTableCount() <= medianCount), history);
         return new CoverageCheck(history)
                 .computeCoverage(placement.get().listKeyspaces(context.parameters.selection()), saved).stream()
                         .filter(coverage -> !coverage.getSystem()
