@@ -31,6 +31,15 @@ One node that did not answer the purge check discarded the bases of every purgin
 | Truncation records, 1.9 s | 1.9 s for each of two reads | The same |
 | Audit, 60 s | No such step | The same |
 
+## What a review found
+
+A review ran 36 backups on three real nodes, each with a node or agent paused at a random step, beside writes, transactions, truncations and schema changes. All restored right, and a
+node that was left out cost 0.65 to 0.8 s. One backup took 54 s. A `TRUNCATE` had left records 4 s apart, and the node that was left out could have been its coordinator, so the check waited
+for the statement's timeout. That wait had been rare, because only dead agents were missing. The backup now recalls the node. Asking it only for its statements would save that round, but
+would change a check that must be exact.
+
+The short wait of a recovery point first counted only the nodes with the fewest omitted tables. One node that lagged behind a new counter table would have turned it off, so it uses the median.
+
 ## Tests that changed
 
 Five tests of `FaultCostTest` asserted that a slow node is awaited unless it is catching up. `SlowNodeTest` has each of their histories, with the pin limit

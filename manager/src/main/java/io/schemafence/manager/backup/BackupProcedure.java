@@ -111,7 +111,10 @@ final class BackupProcedure {
         CompletableFuture<CatalogState> catalogState = context.readCatalog();
 
         progress.beginStep("check");
-        TruncationWatch.Result truncations = truncationWatch.awaitResult(metadata);
+        if (!(truncationWatch.awaitResult(metadata) instanceof TruncationWatch.Result truncations)) {
+            return new Repeated(
+                    "waits for the nodes that it had left out, because they may be coordinating a TRUNCATE");
+        }
         if (!truncations.mixedTables().isEmpty() && truncationRetryCount++ < MAX_TRUNCATION_RETRY_COUNT) {
             return repeatSnapshots("tables " + truncations.mixedTables() + " were truncated");
         }

@@ -41,6 +41,11 @@ record RunningTruncations(Set<TruncationRequest> requests, boolean firstRound) {
                 : TruncationCheck.findPendingTruncations(nodes);
     }
 
+    /** Returns whether only its timeout can show that a pending statement has ended, because its coordinator may not be among {@code nodes}. */
+    boolean awaitsTimeout(List<NodeStates> nodes) {
+        return !firstRound && requests.isEmpty() && hasUnobservedCoordinator(nodes);
+    }
+
     /**
      * Returns whether each statement has a record in {@code nodes}, which names its table. Without durable writes and
      * snapshots, a node discards the memtable before it writes the record.

@@ -16,6 +16,11 @@ final class TruncationWatch {
     /** Bounds the wait when the statements of different tables keep overlapping. */
     private static final Duration MAX_WAIT = Duration.ofSeconds(90);
 
+    sealed interface Verdict {}
+
+    /** The round has ended, because a node that it had left out may be coordinating a statement, and must be asked. */
+    record NodesRecalled() implements Verdict {}
+
     /**
      * The tables whose snapshots may be a mix of before and after a truncation.
      *
@@ -24,7 +29,8 @@ final class TruncationWatch {
      * @param mixedTables the others
      * @param lastStates the states from which this was decided, all read after the last snapshot
      */
-    record Result(Set<TableId> emptiedTables, Set<TableId> mixedTables, List<NodeState> lastStates) {}
+    record Result(Set<TableId> emptiedTables, Set<TableId> mixedTables, List<NodeState> lastStates)
+            implements Verdict {}
 
     private final BackupContext context;
     private final NodeGroup nodes;
@@ -43,7 +49,7 @@ final class TruncationWatch {
     }
 
     /** Waits for any {@code TRUNCATE} of a selected table that only some nodes have applied, or a node only in part. */
-    Result awaitResult(CapturedMetadata metadata) throws InterruptedException {
+    Verdict awaitResult(CapturedMetadata metadata) throws InterruptedException {
         EventLoop loop = context.loop;
         Duration startTime = loop.getTime();
         List<TruncationCheck.NodeStates> states = nodes.awaitStates();
@@ -59,6 +65,9 @@ final class TruncationWatch {
                         emptiedTables,
                         Sets.difference(affectedTables, emptiedTables),
                         states.stream().map(TruncationCheck.NodeStates::after).toList());
+            }
+            if (statements.awaitsTimeout(states) && nodes.recallNodes()) {
+                return new NodesRecalled();
             }
             Duration pollTime = loop.getTime().plus(delay);
             loop.runUntil(() -> loop.hasElapsed(Duration.ZERO, pollTime));

@@ -11,6 +11,8 @@ import io.schemafence.protocol.format.NodeStepTimes;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.TruncationRecord;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
@@ -18,6 +20,7 @@ import io.schemafence.repository.catalog.Coverage;
 import io.schemafence.repository.manifest.RootManifests;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -169,6 +172,24 @@ class SlowNodeTest {
         nodes.get(0).exceedsPinLimit = true;
         assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
         assertThat(nodes.subList(2, 5)).allMatch(node -> node.attemptCount == 2);
+    }
+
+    /** Without the slow node, only the statement's timeout of a minute could show that it has ended. */
+    @Test
+    void nodeThatMayCoordinateARecentTruncationIsRecalled() throws InterruptedException {
+        for (SimulatedNode node : nodes) {
+            node.truncations.add(TruncationRecord.newBuilder()
+                    .setTableId(new TableId(new UUID(1, 0)).toBytes())
+                    .setTruncatedAtMillis(environment.scheduler.getTimeMillis())
+                    .build());
+            environment.scheduler.sleep(1_000);
+        }
+        environment.scheduler.sleep(6_000);
+        slowNode.snapshotMillis = 1_500;
+
+        assertThat(runBackup().isRestorable()).isTrue();
+        assertThat(durationMillis).isLessThan(3_000);
+        assertThat(nodes).allMatch(node -> node.attemptCount == 1);
     }
 
     @Test

@@ -113,7 +113,10 @@ public final class SimulatedNode {
                 .setDataGaps(describeGaps())
                 .setClockMillis(environment.scheduler.getTimeMillis())
                 .setNodeFingerprint(getHostId().toBytes())
-                .setCoordinatedTruncations(CoordinatedTruncations.getDefaultInstance())
+                .setCoordinatedTruncations(CoordinatedTruncations.newBuilder()
+                        .setLiveNodeCount((int) environment.cluster.getNodes().stream()
+                                .filter(node -> node.running)
+                                .count()))
                 .setCommitLogEnd(CommitLogOffset.newBuilder().setSegmentId(environment.scheduler.getTimeMillis()))
                 .addAllTruncations(truncations)
                 .setTruncationDigest(ByteString.copyFrom(
