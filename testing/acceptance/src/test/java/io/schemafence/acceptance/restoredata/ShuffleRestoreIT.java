@@ -86,7 +86,8 @@ class ShuffleRestoreIT {
         System.out.printf("The store has sent %d bytes for %d saved ones%n", storeBytes, SAVED_BYTES);
         assertThat(storeBytes).isBetween(SAVED_BYTES, SAVED_BYTES * 11 / 10);
         assertThat(restore.get("downloaded_bytes").asLong()).isBetween(SAVED_BYTES, SAVED_BYTES * 11 / 10);
-        assertThat(restore.get("warnings")).isEmpty();
+        // The source cluster owns the repository.
+        assertThat(restore.get("warnings")).allMatch(warning -> warning.asText().contains("--read-only"));
         assertEveryReplicaIsFilled("once");
     }
 
