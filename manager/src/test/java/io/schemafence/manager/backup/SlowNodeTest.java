@@ -193,6 +193,37 @@ class SlowNodeTest {
     }
 
     @Test
+    void nodeThatMissesThePurgeCheckCostsNoOtherNodeItsBase() throws InterruptedException {
+        nodes.forEach(node -> node.hasPurgedTombstone = true);
+        slowNode.stateMillis = SLOW_MILLIS;
+
+        assertRestorableWithout(runBackup(), slowNode);
+        assertThat(nodes).allMatch(node -> node.hasPurgedTombstone && node.attemptCount == 1);
+    }
+
+    @Test
+    void oldWriteOnASavedNodeRepeatsOnlyTheSnapshotsWithAPurgedTombstone() throws InterruptedException {
+        nodes.get(0).hasPurgedTombstone = true;
+        nodes.get(2).hasOldWrite = true;
+
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+        assertThat(nodes.get(0).hasPurgedTombstone).isFalse();
+        assertThat(nodes).map(node -> node.attemptCount).containsExactly(2, 1, 1, 1, 1);
+    }
+
+    @Test
+    void oldWriteOnARecalledNodeDiscardsThePurgedBase() throws InterruptedException {
+        nodes.get(2).hasPurgedTombstone = true;
+        slowNode.hasOldWrite = true;
+        slowNode.snapshotMillis = 3_000;
+        nodes.get(0).packUploadMillis = SLOW_MILLIS;
+        environment.scheduler.schedule(2_000, () -> nodes.get(0).reachable = false);
+
+        assertRestorableWithout(runBackup(), nodes.get(0));
+        assertThat(nodes.get(2).hasPurgedTombstone).isFalse();
+    }
+
+    @Test
     void nodeAboveThePinLimitIsLeftOutAtOnceUnlessCoverageNeedsIt() throws InterruptedException {
         slowNode.exceedsPinLimit = true;
         BackupEntry backup = runBackup();

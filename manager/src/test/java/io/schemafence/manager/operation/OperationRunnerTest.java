@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
@@ -14,13 +15,16 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.repository.catalog.Lease;
 import io.schemafence.repository.catalog.Pins;
+import io.schemafence.repository.catalog.SessionEvents;
 import io.schemafence.store.MemoryObjectStore;
 import io.schemafence.store.ObjectStore;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +93,31 @@ class OperationRunnerTest {
         }
         assertThat(positions.get(0)).isGreaterThan(1);
         assertThat(positions.subList(5, 10)).containsOnly(positions.get(5));
+    }
+
+    @Test
+    void continuousBackupIsTakenOverAtTheFourthPoll() {
+        BackupId id = BackupId.generate();
+        SessionId sessionId = SessionId.generate(Instant.EPOCH, new Random(1));
+        holder.catalog.append("test", new SessionEvents.SessionOpened(sessionId, Pins.NONE));
+        holder.catalog.append(
+                "test",
+                state -> new BackupEvents.BackupStarted(
+                        id,
+                        state.getBackup(ID).parameters(),
+                        state.owner(),
+                        holder.runner.getManagerId(),
+                        new Pins(List.of(), List.of(), List.of(sessionId))));
+        TestManager standby = new TestManager("second");
+        for (int index = 0; index < 3; index++) {
+            standby.runner.pollLeases();
+        }
+        assertThat(standby.runner.runsOperation(id)).isFalse();
+
+        standby.runner.pollLeases();
+
+        assertThat(standby.runner.runsOperation(id)).isTrue();
+        assertThat(holder.holdsLease()).isTrue();
     }
 
     @Test

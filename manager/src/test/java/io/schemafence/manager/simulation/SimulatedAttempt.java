@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptRequest;
 import io.schemafence.protocol.agent.StartAttemptResponse;
@@ -11,6 +12,7 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
+import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.pack.Blobs;
@@ -111,13 +113,21 @@ final class SimulatedAttempt {
             return;
         }
         boolean isLimited = node.exceedsPinLimit && request.hasMaxPinBytes();
+        ByteString tableId = new TableId(new UUID(1, 0)).toBytes();
+        node.hasPurgedTombstone &= !request.getInvalidBaseTableIdsList().contains(tableId);
         manifest.setSnapshotEpoch(node.epoch);
         environment.checker.recordSnapshot(request.getAttemptId());
         snapshot.complete(StartAttemptResponse.newBuilder()
                 .setStartEpoch(manifest.getStartEpoch())
                 .setSnapshotEpoch(node.epoch)
                 .setNodeReady(true)
-                .addAllUnsavedTableIds(isLimited ? List.of(new TableId(new UUID(1, 0)).toBytes()) : List.of())
+                .addAllUnsavedTableIds(isLimited ? List.of(tableId) : List.of())
+                .addAllPurges(
+                        node.hasPurgedTombstone
+                                ? List.of(TablePurge.newBuilder()
+                                        .setTableId(tableId)
+                                        .build())
+                                : List.of())
                 .build());
         if (isLimited) {
             uploadNextPack();

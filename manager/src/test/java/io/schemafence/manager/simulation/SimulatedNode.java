@@ -1,5 +1,6 @@
 package io.schemafence.manager.simulation;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.error.AgentException;
@@ -8,6 +9,7 @@ import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.BackupProtocol;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
@@ -44,6 +46,11 @@ public final class SimulatedNode {
     public boolean exceedsPinLimit;
 
     public boolean hasWritesBelowQuorum;
+    /** If true, the base of the first table has a purged tombstone. An attempt that discards that base clears this. */
+    public boolean hasPurgedTombstone;
+    /** If true, the node has a write that any purged tombstone could hide. */
+    public boolean hasOldWrite;
+
     public int backupProtocolVersion = BackupProtocol.VERSION;
     /** The delay of each answer to {@code FinishAttempt}. */
     public long manifestMillis;
@@ -119,6 +126,8 @@ public final class SimulatedNode {
                                 .count()))
                 .setCommitLogEnd(CommitLogOffset.newBuilder().setSegmentId(environment.scheduler.getTimeMillis()))
                 .addAllTruncations(truncations)
+                .addAllUnaffectedTableIds(
+                        hasOldWrite ? List.of() : Lists.transform(request.getPurgesList(), TablePurge::getTableId))
                 .setTruncationDigest(ByteString.copyFrom(
                         truncations.stream().map(TruncationRecord::toByteString).toList()))
                 .addAllMembers(request.getIncludeMembers() ? environment.cluster.getMembers() : List.of())
