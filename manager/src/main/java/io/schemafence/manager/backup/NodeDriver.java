@@ -361,7 +361,9 @@ final class NodeDriver {
                                 .build()),
                 this::recordSnapshot,
                 (kind, message) -> {
-                    if (!isFresh && (kind == AgentException.Kind.NO_ANSWER || kind == AgentException.Kind.NODE_UNAVAILABLE)) {
+                    if (!isFresh
+                            && (kind == AgentException.Kind.NO_ANSWER
+                                    || kind == AgentException.Kind.NODE_UNAVAILABLE)) {
                         discardAttempt(Phase.CONNECTING);
                         connect();
                     } else if (!isFresh && kind.isPermanent()) {
