@@ -33,7 +33,7 @@ class CallErrorsTest {
     static Stream<Arguments> listFailures() {
         IOException diskFull = new IOException("No space left on device");
         return Stream.of(
-                arguments(new StoreException(StoreErrorKind.DENIED, "AccessDenied"), Kind.REFUSED, "AccessDenied"),
+                arguments(new StoreException(StoreErrorKind.DENIED, "AccessDenied"), Kind.STORE_DENIED, "AccessDenied"),
                 arguments(new StoreException("Cannot write a", diskFull), Kind.REFUSED, "No space left"),
                 arguments(new StoreException(StoreErrorKind.THROTTLED, "SlowDown"), Kind.STORE_UNAVAILABLE, "SlowDown"),
                 arguments(new UnknownOutcomeException("a", new IOException("reset")), Kind.STORE_UNAVAILABLE, "reset"),
