@@ -1,7 +1,7 @@
 # The limits that the manual of 0.2.0 admitted
 
 An independent reader listed each statement that data can be lost or an answer wrong. A reviewer compared them with 0.3.0, by reading the
-code, the tests and this journal. "Known issue" means a row in [the README](../README.md#known-issues). "Outside the promises" means that
+code, the tests and this journal. "Known issue" means a row in [the README](../docs/known-issues.md). "Outside the promises" means that
 [the promises](../docs/design.md#the-promises) never covered it, and not that no better behavior is possible.
 
 ## Data can be lost

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance;
 
+import java.util.stream.Stream;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
@@ -45,7 +46,10 @@ final class ImplicitLog {
                     .ignoreExceptions()
                     .until(() -> !started || paused || ContinuousBackups.hasAllBases(cluster));
         } catch (ConditionTimeoutException e) {
-            System.out.println("Log usage: no bases after " + BASE_TIMEOUT);
+            System.out.println("Log usage: no bases after " + BASE_TIMEOUT + " in "
+                    + Stream.of(e.getStackTrace())
+                            .filter(frame -> frame.getClassName().endsWith("IT"))
+                            .toList());
         }
     }
 

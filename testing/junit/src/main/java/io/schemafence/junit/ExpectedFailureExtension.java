@@ -28,6 +28,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             throw e;
         }
         throw new AssertionError("the test passed, but @ExpectedFailure requires the failure \"" + expectedMessage
-                + "\"; if the issue is fixed, remove the annotation and the README's row");
+                + "\"; if the issue is fixed, remove the annotation and its row in docs/known-issues.md");
     }
 }

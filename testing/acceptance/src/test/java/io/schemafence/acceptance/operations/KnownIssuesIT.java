@@ -19,7 +19,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the scripts of README.md's known issues. Each asserts the right result, and is expected to fail exactly the checks
+ * Runs the scripts of docs/known-issues.md. Each asserts the right result, and is expected to fail exactly the checks
  * that it declares. The system property {@code known.issues} is a glob that selects scripts by name.
  */
 @Tag("external")
@@ -53,7 +53,7 @@ class KnownIssuesIT {
             assertThat(result.exitCode())
                     .as(
                             "exit code of %s; if it is 0 after a fix, replace the script with a regression test and"
-                                    + " remove it from README.md. Output:%n%s",
+                                    + " remove it from docs/known-issues.md. Output:%n%s",
                             script.getName(), result.output())
                     .isEqualTo(FAILED_CHECK_EXIT_CODE);
             assertThat(result.listFailedChecks())
