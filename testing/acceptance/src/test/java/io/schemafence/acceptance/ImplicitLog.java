@@ -1,6 +1,5 @@
 package io.schemafence.acceptance;
 
-import java.util.stream.Stream;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionTimeoutException;
 
 /**
