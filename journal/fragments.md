@@ -36,3 +36,15 @@ one replica does. The test normalizes that.
 | Counter shards, time windows | Left to the target. The worker ignores the salt when it writes fragments | Relying on the agent to omit the salt |
 
 The estimate of a Bloom filter is too low by up to the replication factor if one replica alone has the rows, until the first compaction.
+
+## Small tables
+
+Milliseconds of CPU in the worker for each table, in rounds of 1,000 tables on a loaded machine, with the compiler's time.
+
+| Task | First round | Fourth |
+| --- | --- | --- |
+| One SSTable and a log of one row to fragments, with 1,920 cut tokens | 3.8 | 1.4 |
+| 66 fragments of one 4 KB row each to a synced SSTable | 10.7 | 6.7 |
+
+The 66 inputs are about a fifth of the second row. The rest is the SSTable: a quarter is `fsync`, of which Cassandra's writer makes half whatever `skip_sync` says, and a tenth is its
+tombstone histogram, whose buffer has a constant size. For 4,000 tables that is 27 s on each node. Nothing of it was changed.

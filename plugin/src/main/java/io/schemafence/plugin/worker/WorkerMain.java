@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
+import org.apache.cassandra.config.CassandraRelevantProperties;
 import org.apache.cassandra.config.Config;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.dht.Murmur3Partitioner;
@@ -30,6 +31,8 @@ public final class WorkerMain {
             PrintStream parent = System.out;
             System.setOut(System.err);
             raiseOomScore();
+            // Only Cassandra's metrics read this clock. Its default interval of 2 ms takes 2% of a core.
+            CassandraRelevantProperties.APPROXIMATE_TIME_PRECISION_MS.setInt(1000);
             initializeCassandra();
             MethodTable methods = new MethodTable();
             methods.register(WorkerMethods.PING, request -> request);
