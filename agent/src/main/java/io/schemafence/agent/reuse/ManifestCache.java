@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** The node's most recent manifests, so that a backup can start its listing before it has read them. Thread-safe. */
+/** The node's most recent manifests, so that a cut need not wait for a read of them. Thread-safe. */
 final class ManifestCache {
     private static final int MAX_MANIFEST_COUNT = 6;
 

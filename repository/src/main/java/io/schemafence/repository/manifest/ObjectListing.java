@@ -29,7 +29,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The packs and segments of one node that are listed and pass a filter, at four bytes each. It does not prove that a write completed. */
@@ -161,26 +160,7 @@ public final class ObjectListing {
 
     /** Returns whether neither the object {@code key} nor its copy is listed. */
     public boolean lacksObject(NumberedKey key) {
-        return getSize(key) == 0 && !hasCopy(key.toString());
-    }
-
-    /** Returns whether the object {@code key} or its copy is listed, but neither has {@code length} bytes. */
-    public boolean isTruncated(NumberedKey key, long length) {
-        return getSize(key) < length && copySizesByKey.getOrDefault(key.toString(), 0L) < length && !lacksObject(key);
-    }
-
-    /** Returns whether the copy of the segment {@code key} exists. */
-    public boolean hasCopy(String key) {
-        return copySizesByKey.containsKey(key);
-    }
-
-    /** Returns the objects whose keys start with {@code prefix}. */
-    public Stream<NumberedKey> streamKeys(String prefix) {
-        return sizesByPrefix.entrySet().stream()
-                .filter(series -> series.getKey().startsWith(prefix))
-                .flatMap(series -> IntStream.range(0, series.getValue().length)
-                        .filter(number -> series.getValue()[number] > 0)
-                        .mapToObj(number -> new NumberedKey(series.getKey(), number)));
+        return getSize(key) == 0 && !copySizesByKey.containsKey(key.toString());
     }
 
     private synchronized void addObject(StoredObject object) {

@@ -1,11 +1,5 @@
 package io.schemafence.repository.verify;
 
-import com.google.common.collect.Streams;
-import io.schemafence.protocol.format.BlobReference;
-import io.schemafence.protocol.format.RootManifest;
-import io.schemafence.protocol.format.SavedNode;
-import io.schemafence.protocol.format.SchemaLayerReference;
-import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.ObjectNotFoundException;
@@ -17,19 +11,6 @@ import java.util.Map;
 /** Asks the store whether objects that were acknowledged still exist. An object whose copy exists is not lost. */
 public final class LostObjects {
     private LostObjects() {}
-
-    /** Returns the keys of the lost node manifests, schema layers and role copies of {@code root}. */
-    public static List<String> findLostMetadata(ObjectStore store, RootManifest root) {
-        return findLostKeys(
-                store,
-                Streams.concat(
-                                root.getNodesList().stream().map(SavedNode::getManifest),
-                                root.getSchema().getLayersList().stream().map(SchemaLayerReference::getDefinitions),
-                                RootManifests.listRoleBlobs(root).stream())
-                        .map(BlobReference::getKey)
-                        .distinct()
-                        .toList());
-    }
 
     /** Returns those of {@code keys} whose first byte is absent or corrupt, with one request for each. */
     public static List<String> findLostKeys(ObjectStore store, List<String> keys) {
