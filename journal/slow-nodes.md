@@ -31,6 +31,15 @@ One node that did not answer the purge check discarded the bases of every purgin
 | Truncation records, 1.9 s | 1.9 s for each of two reads | The same |
 | Audit, 60 s | No such step | The same |
 
+On three real nodes with default timeouts and three replicas of `system_auth`, on a loaded machine, one run each. A backup without a fault took 0.18 to 0.31 s.
+
+| Fault | First backup, s | The next ones, s |
+| --- | --- | --- |
+| An agent is killed | 0.82 | 0.36, 0.20; 0.90 for the first after its restart |
+| A node is killed | 0.18 | 0.14, 0.19; 0.25 after its restart |
+| A node that is a CMS member is paused | 0.80 | 0.74 and 0.85 until Cassandra marks it down, then 0.42 and 0.21 |
+| The manager is killed, and another takes over | 4.8, and 4.3 in a second run | 0.78 and 0.92 on the restarted manager |
+
 ## What a review found
 
 A review ran 36 backups on three real nodes, each with a node or agent paused at a random step, beside writes, transactions, truncations and schema changes. All restored right, and a

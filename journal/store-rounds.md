@@ -21,6 +21,21 @@ Counted from the code; the sum is measured by `StoreRoundsTest`, on 3 and on 120
 The cut also returns the node's state, which saves one fan-out, and the purge check joined the read of the truncation records, which saves another.
 `FinishAttempt` is sent after the barrier, without a call for the upload's progress before it.
 
+## On real nodes
+
+Three nodes and two managers on a loaded machine, with every response of the S3 server delayed by 300 ms, so that the delay dominates. Eight backups took
+2.27 to 2.44 s from the manager's list of members to the commit, which is seven requests and 0.2 to 0.3 s. Six had a schema change, and three of those a counter table's upload too; neither added a request.
+By the count above, 0.3.0 would take over 5.1 s.
+
+Then the repository was rolled back 29 times, with the audit's budget of a large cluster. Each time, all processes were paused before or during a backup, and every object of up to the last 8 s was deleted,
+but none from before the last catalog record. Nineteen rollbacks took objects. Three backups failed for a lost root manifest, and the other 26 passed `verify --read-data`.
+
+## An unreadable object stopped every backup
+
+The audit reports losses beyond the pinned manifests, and an agent repeats a finding until a backup commits. The manager reads each such object again before the root manifest.
+`BackupDuringRestoreIT` makes old packs return I/O errors, and every backup then failed, though none needed them. The manager now keeps those suspects, and retries in the background.
+It forgets them at a restart, after which only `verify` or a restore marks the older backups.
+
 ## What we did not build
 
 | Option | Why not |
