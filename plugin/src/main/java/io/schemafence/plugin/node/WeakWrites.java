@@ -16,6 +16,8 @@ import org.apache.cassandra.tracing.TraceKeyspace;
 public final class WeakWrites {
     static final Duration PERIOD = Duration.ofHours(1);
 
+    private static final int MAX_READ_COUNT = 3;
+
     private static final List<ConsistencyLevel> WEAK_LEVELS = List.of(
             ConsistencyLevel.ANY,
             ConsistencyLevel.ONE,
@@ -48,23 +50,34 @@ public final class WeakWrites {
     public synchronized boolean hasRecentWrite(long nowNanos) {
         long count = writeCount.getAsLong();
         if (count > lastCount) {
-            lastCount = count;
             foundAtNanos = OptionalLong.of(nowNanos);
         }
+        // It falls when a client writes to an internal table at a quorum.
+        lastCount = count;
         return foundAtNanos.isPresent() && nowNanos - foundAtNanos.getAsLong() < PERIOD.toNanos();
     }
 
-    /** Cassandra counts a write by level and then by table, so in this order a concurrent internal one rarely remains. */
+    /** Repeats the reads if an internal write has ended between them, which would look like a client's at the next call. */
     private static long countWrites() {
-        long count = 0;
-        for (ConsistencyLevel level : WEAK_LEVELS) {
-            count += ClientRequestsMetricsHolder.writeMetricsForLevel(level)
-                    .latency
-                    .getCount();
+        for (int attempt = 1; ; attempt++) {
+            long internalCount = countInternalWrites();
+            long count = 0;
+            for (ConsistencyLevel level : WEAK_LEVELS) {
+                count += ClientRequestsMetricsHolder.writeMetricsForLevel(level)
+                        .latency
+                        .getCount();
+            }
+            if (internalCount == countInternalWrites() || attempt == MAX_READ_COUNT) {
+                return count - internalCount;
+            }
         }
+    }
+
+    private static long countInternalWrites() {
+        long count = 0;
         for (Map.Entry<String, String> table : INTERNAL_TABLES) {
             ColumnFamilyStore store = ColumnFamilyStore.getIfExists(table.getKey(), table.getValue());
-            count -= store == null ? 0 : store.metric.coordinatorWriteLatency.getCount();
+            count += store == null ? 0 : store.metric.coordinatorWriteLatency.getCount();
         }
         return count;
     }

@@ -20,11 +20,11 @@ class WeakWritesTest {
     }
 
     @Test
-    void internalWriteThatIsSubtractedEarlyIsNotReported() {
+    void quorumWriteToAnInternalTableHidesNoLaterWrite() {
         AtomicLong count = new AtomicLong(-1);
         WeakWrites writes = new WeakWrites(count::get);
         assertThat(writes.hasRecentWrite(0)).isFalse();
         count.incrementAndGet();
-        assertThat(writes.hasRecentWrite(1)).isFalse();
+        assertThat(writes.hasRecentWrite(1)).isTrue();
     }
 }
