@@ -8,7 +8,6 @@ import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.agent.ShuffleSchedule;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,15 +36,6 @@ record ReaderSchedule(
                                                 endpoint,
                                                 hostId.equals(schedule.getOwnHostId())))
                                 .toList()));
-        if (MergerPrototype.isEnabled()) {
-            List<Peer> mergers = readers.values().stream()
-                    .flatMap(List::stream)
-                    .distinct()
-                    .sorted(Comparator.comparing(Peer::hostId))
-                    .toList();
-            readers.clear();
-            readers.put(MergerPrototype.ALL_SOURCES, mergers);
-        }
         Map<Integer, ImmutableRangeSet<Long>> neededRanges = new LinkedHashMap<>();
         schedule.getBatchesList()
                 .forEach(batch ->

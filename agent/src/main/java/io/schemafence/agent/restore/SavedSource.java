@@ -17,7 +17,6 @@ import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,21 +73,6 @@ final class SavedSource implements Closeable {
 
     /** Returns the tables as this node saved them, in those of {@code ranges} that it replicated. */
     List<PlannedTable> planTables(List<PlannedTable> tables, ImmutableRangeSet<Long> ranges) {
-        if (hostId.equals(MergerPrototype.ALL_SOURCES)) {
-            Map<String, Map<HostId, ImmutableRangeSet<Long>>> replicas = new HashMap<>();
-            return tables.stream()
-                    .map(table -> new PlannedTable(
-                            table.id(),
-                            table.definition(),
-                            table.sourceKeyspace(),
-                            replicas.computeIfAbsent(
-                                    table.sourceKeyspace(),
-                                    keyspace -> uncachedNodes.findReplicas(keyspace, ranges, Optional.empty())),
-                            ranges,
-                            List.of(new TargetDisk(0, ranges)),
-                            Map.of()))
-                    .toList();
-        }
         RangeCache cache = new RangeCache();
         return tables.stream()
                 .map(table -> {

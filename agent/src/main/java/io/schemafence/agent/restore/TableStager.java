@@ -10,7 +10,6 @@ import io.schemafence.agent.restore.plan.SkippedReplicas;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
-import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
@@ -66,16 +65,6 @@ final class TableStager implements SstableDestination {
                 .map(table -> area.findImport(table.id())
                         .map(earlier -> table.selectRanges(table.targetRanges().difference(earlier.ranges())))
                         .orElse(table))
-                .map(table -> MergerPrototype.isEnabled()
-                        ? new PlannedTable(
-                                table.id(),
-                                table.definition(),
-                                table.sourceKeyspace(),
-                                Map.of(MergerPrototype.ALL_SOURCES, TokenRanges.WHOLE_RING),
-                                table.targetRanges(),
-                                table.disks(),
-                                Map.of())
-                        : table)
                 .toList();
     }
 
