@@ -45,6 +45,8 @@ One real node with 9,000 tables in 300 keyspaces, a directory as the repository,
 Of the first row's 67 ms, the validator took 12, the application of the delta 8, and the selections' filters 15. What remains follows the keyspaces, which the root manifest lists. A fifth of the second row's 21 ms is the comparison of
 all columns with the stored base layer, which we expect only once after a restart. The rest of the manager's 61 ms is flat: HTTP and TLS, gRPC, catalog records, checkpoints and `fsync`.
 
+**Memory.** A histogram of an agent with 9,000 tables showed 115 MB of parsed definitions, in two copies, nearly all of it equal options. `IndexedSchema` now interns them. On a node with as many tables and no files, the agent then had one copy, 6 options, and 53 MB of live heap in all.
+
 **A wrong measurement.** Summing `schedstat` over the manager's threads showed no gain, 55 against 50 ms. Each backup runs on a thread of its own, which had ended before the second reading.
 
 ## Not done

@@ -1,6 +1,8 @@
 package io.schemafence.protocol.format;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexedSchema {
     private static final int BUCKET_COUNT = 1024;
     private static final int DIGEST_LENGTH = 16;
+
+    /** Options take most of a parsed table's memory, and few of them differ. */
+    private static final Interner<TableOptions> OPTIONS = Interners.newWeakInterner();
 
     public static final IndexedSchema EMPTY = new IndexedSchema(
             ClusterSchema.getDefaultInstance(),
@@ -70,10 +75,17 @@ public final class IndexedSchema {
         /** Keeps the instances of {@code previous} that are equal, so that later comparisons are by identity. */
         Bucket buildBucket(Bucket previous) {
             keyspaces.replaceAll((name, keyspace) -> selectInstance(previous.keyspaces.get(name), keyspace));
-            tables.replaceAll((id, table) -> selectInstance(previous.tables.get(id), table));
+            tables.replaceAll((id, table) -> internOptions(selectInstance(previous.tables.get(id), table)));
             return keyspaces.equals(previous.keyspaces) && tables.equals(previous.tables)
                     ? previous
                     : new Bucket(keyspaces, tables);
+        }
+
+        private static TableDefinition internOptions(TableDefinition table) {
+            TableOptions options = table.hasOptions() ? OPTIONS.intern(table.getOptions()) : table.getOptions();
+            return options == table.getOptions()
+                    ? table
+                    : table.toBuilder().setOptions(options).build();
         }
 
         private static <T> T selectInstance(@Nullable T previous, T next) {
@@ -166,9 +178,10 @@ public final class IndexedSchema {
     public IndexedSchema applyDelta(SchemaLayer delta) {
         Map<Integer, BucketBuilder> builders = new HashMap<>();
         delta.getRemovedKeyspacesList()
-                .forEach(name -> getBuilder(builders, name).keyspaces().remove(name));
+                .forEach(name ->
+                        getBuilder(builders, getBucketIndex(name)).keyspaces().remove(name));
         delta.getRemovedTableIdsList()
-                .forEach(id -> getBuilder(builders, id).tables().remove(id));
+                .forEach(id -> getBuilder(builders, getBucketIndex(id)).tables().remove(id));
         return addDefinitions(builders, delta.getSchema());
     }
 
@@ -222,10 +235,10 @@ public final class IndexedSchema {
 
     private IndexedSchema addDefinitions(Map<Integer, BucketBuilder> builders, ClusterSchema added) {
         for (KeyspaceDefinition keyspace : added.getKeyspacesList()) {
-            getBuilder(builders, keyspace.getName()).keyspaces().put(keyspace.getName(), keyspace);
+            getBuilder(builders, getBucketIndex(keyspace.getName())).keyspaces().put(keyspace.getName(), keyspace);
         }
         for (TableDefinition table : added.getTablesList()) {
-            getBuilder(builders, table.getId()).tables().put(table.getId(), table);
+            getBuilder(builders, getBucketIndex(table.getId())).tables().put(table.getId(), table);
         }
         Bucket[] result = buckets.clone();
         builders.forEach((index, builder) -> result[index] = builder.buildBucket(buckets[index]));
@@ -233,13 +246,18 @@ public final class IndexedSchema {
                 added.toBuilder().clearKeyspaces().clearTables().build(), result);
     }
 
-    private BucketBuilder getBuilder(Map<Integer, BucketBuilder> builders, Object key) {
-        return builders.computeIfAbsent(getBucketIndex(key), index -> new BucketBuilder(buckets[index]));
+    private BucketBuilder getBuilder(Map<Integer, BucketBuilder> builders, int bucketIndex) {
+        return builders.computeIfAbsent(bucketIndex, index -> new BucketBuilder(buckets[index]));
     }
 
-    /** {@code key} is a keyspace's name or a table's ID. Both have the same hash code in every process. */
-    private static int getBucketIndex(Object key) {
-        return IntMath.mod(key.hashCode(), BUCKET_COUNT);
+    private static int getBucketIndex(String keyspaceName) {
+        return getBucketIndex(ByteString.copyFromUtf8(keyspaceName));
+    }
+
+    /** Cassandra assigns consecutive table IDs, whose own hash codes collide. */
+    private static int getBucketIndex(ByteString key) {
+        return IntMath.mod(
+                Hashing.murmur3_32_fixed().hashBytes(key.toByteArray()).asInt(), BUCKET_COUNT);
     }
 
     private static <K, V> void compareMaps(Map<K, V> base, Map<K, V> target, Consumer<V> changed, Consumer<K> removed) {

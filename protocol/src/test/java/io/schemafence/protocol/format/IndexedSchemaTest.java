@@ -78,6 +78,23 @@ class IndexedSchemaTest {
     }
 
     @Test
+    void tablesShareEqualOptions() throws InvalidProtocolBufferException {
+        ClusterSchema.Builder schema = ClusterSchema.newBuilder();
+        IntStream.range(0, 2)
+                .forEach(index -> schema.addTablesBuilder()
+                        .mergeFrom(createTable("shop", index, 0))
+                        .getOptionsBuilder());
+
+        ClusterSchema indexed = IndexedSchema.of(
+                        ClusterSchema.parseFrom(schema.build().toByteString()))
+                .toSchema();
+
+        assertThat(indexed).isEqualTo(schema.build());
+        assertThat(indexed.getTables(0).getOptions())
+                .isSameAs(indexed.getTables(1).getOptions());
+    }
+
+    @Test
     void refusesADifferenceFromAnotherSchema() {
         IndexedSchema schema = IndexedSchema.of(
                 ClusterSchema.newBuilder().addTables(createTable("shop", 1, 0)).build());
