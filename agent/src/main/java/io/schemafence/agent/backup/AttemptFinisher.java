@@ -42,7 +42,7 @@ final class AttemptFinisher {
                 attempt, request, snapshot.pinned(), uploaded.entries().listHeaderGroups(), manifest)) {
             return FinishAttemptResponse.newBuilder().setSchemaUnknown(true).build();
         }
-        UploadResult result = uploaded.omitTables(request.getOmittedTableIdsList().stream()
+        UploadResult result = uploaded.omitTables(SchemaCheck.listOmittedIds(request, snapshot.pinned()).stream()
                 .map(TableId::fromBytes)
                 .collect(Collectors.toSet()));
         long uploadedBytes = manifest.getUploadedBytes() + result.uploadedBytes();

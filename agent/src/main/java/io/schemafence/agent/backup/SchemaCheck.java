@@ -11,6 +11,7 @@ import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.RawSchema;
+import io.schemafence.protocol.plugin.TableCreation;
 import io.schemafence.repository.schema.HeaderCheck;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.store.ObjectStore;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks a snapshot against the schema of its backup, at a cost that follows what has changed. Thread-safe. */
@@ -80,7 +82,7 @@ final class SchemaCheck {
                 .distinct()
                 .toList();
         Map<ByteString, TableDefinition> droppedTables = addDroppedTables(attempt, absentIds, schema, manifest);
-        Set<ByteString> omittedIds = Set.copyOf(request.getOmittedTableIdsList());
+        Set<ByteString> omittedIds = listOmittedIds(request, pinned);
         for (TableHeader header : undescribed) {
             ByteString id = header.tableId().toBytes();
             if (!omittedIds.contains(id)) {
@@ -92,6 +94,19 @@ final class SchemaCheck {
             }
         }
         return true;
+    }
+
+    /**
+     * Returns the tables whose rows in {@code pinned} the cluster has discarded, by a truncation or by a drop after which the ID
+     * was used again. A node that is behind that creation has acknowledged no write to the new table, so it still counts for it.
+     */
+    static Set<ByteString> listOmittedIds(FinishAttemptRequest request, PinnedSnapshot pinned) {
+        return Stream.concat(
+                        request.getOmittedTableIdsList().stream(),
+                        request.getTableCreationsList().stream()
+                                .filter(creation -> creation.getEpoch() > pinned.getStartEpoch())
+                                .map(TableCreation::getTableId))
+                .collect(Collectors.toSet());
     }
 
     private static Optional<IndexedSchema> findProvenSchema(SchemaStore schemas, FinishAttemptRequest request) {

@@ -44,6 +44,7 @@ public final class SchemaCapturer {
     static CaptureSchemaRequest.Builder createRequest(Epoch minimumEpoch, Epoch historyStart) {
         return CaptureSchemaRequest.newBuilder()
                 .setMinimumEpoch(minimumEpoch.value())
+                .setOldestSnapshotEpoch(minimumEpoch.value())
                 .setTimeoutMillis(CATCH_UP_TIMEOUT.toMillis())
                 .setPlacementHistoryFromEpoch(historyStart.value());
     }

@@ -96,6 +96,10 @@ final class SchemaFence {
         }
         CaptureSchemaRequest request = SchemaCapturer.createRequest(minimumEpoch, context.getRequestEpoch())
                 .setRunBarrier(true)
+                .setOldestSnapshotEpoch(snapshots.stream()
+                        .mapToLong(snapshot -> snapshot.stateBefore().getEpoch())
+                        .min()
+                        .orElseThrow())
                 .build();
         capture = HedgedCapture.captureWithRetries(
                 context.loop,

@@ -5,8 +5,10 @@ import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.agent.FinishAttemptResponse;
 import io.schemafence.protocol.agent.SchemaUpdate;
 import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.plugin.TableCreation;
 import io.schemafence.repository.schema.PreparedSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,16 +25,18 @@ final class SchemaWrite {
     private final Map<SchemaReference, SchemaUpdate> updatesByBase = new HashMap<>();
     private final BackupContext context;
     private final PreparedSchema prepared;
+    private final List<TableCreation> creations;
     private final AgentSchemas.Version version;
 
-    private SchemaWrite(BackupContext context, PreparedSchema prepared) {
+    private SchemaWrite(BackupContext context, PreparedSchema prepared, List<TableCreation> creations) {
         this.context = context;
         this.prepared = prepared;
+        this.creations = creations;
         version = new AgentSchemas.Version(prepared.getProposedReference(), prepared.getSchema());
     }
 
-    static SchemaWrite start(BackupContext context, PreparedSchema prepared) {
-        SchemaWrite write = new SchemaWrite(context, prepared);
+    static SchemaWrite start(BackupContext context, PreparedSchema prepared, List<TableCreation> creations) {
+        SchemaWrite write = new SchemaWrite(context, prepared, creations);
         context.loop.onCompletion(
                 CompletableFuture.supplyAsync(prepared::storeLayer, context.dependencies.storeExecutor()),
                 write.storedReference::complete,
@@ -88,6 +92,10 @@ final class SchemaWrite {
             String endpoint, FinishAttemptRequest.Builder request, SchemaReference reference) {
         return context.dependencies
                 .agents()
-                .finishAttempt(endpoint, request.setSchema(reference).build());
+                .finishAttempt(
+                        endpoint,
+                        request.setSchema(reference)
+                                .addAllTableCreations(creations)
+                                .build());
     }
 }

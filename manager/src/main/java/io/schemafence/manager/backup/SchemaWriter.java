@@ -26,7 +26,8 @@ final class SchemaWriter {
                 context,
                 context.dependencies
                         .schemas()
-                        .prepareWrite(context.writerId, proven.metadata().schema(), previous.orElse(null)));
+                        .prepareWrite(context.writerId, proven.metadata().schema(), previous.orElse(null)),
+                proven.metadata().response().getTableCreationsList());
         reusableSchema = write.getStoredReference().thenApply(Optional::of);
         return write;
     }

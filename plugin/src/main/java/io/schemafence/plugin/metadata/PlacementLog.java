@@ -8,6 +8,7 @@ import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.PlacementHistory;
+import io.schemafence.protocol.plugin.TableCreation;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,12 +26,13 @@ import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.apache.cassandra.tcm.ownership.DataPlacements;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the local metadata log and keeps the recent changes of placements, Accord tables and fill marks. Thread-safe. */
+/** Follows the local metadata log and keeps the recent changes of placements, Accord tables, fill marks and table IDs. Thread-safe. */
 public final class PlacementLog implements ChangeListener, AutoCloseable {
     private static final long MAX_RETAINED_BYTES = 8 << 20;
     private static final int BYTES_PER_NAME = 64;
 
     private final FillHistory fills = new FillHistory();
+    private final CreationHistory creations = new CreationHistory();
     private final PlacementConverter converter = new PlacementConverter();
     private final Map<KeyspaceMetadata, List<ByteString>> accordTablesByKeyspace =
             new MapMaker().weakKeys().makeMap();
@@ -78,6 +80,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
             return;
         }
         fills.recordMetadata(metadata);
+        creations.recordMetadata(metadata);
         long firstEpoch = epoch;
         long modifiedEpoch = metadata.placements().lastModified().getEpoch();
         if (states.isEmpty() || (epoch != lastEpoch + 1 && modifiedEpoch > lastEpoch)) {
@@ -126,6 +129,11 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
     /** Returns the first epoch at which the newest placements are known to have been in force. */
     public synchronized long getLastChangeEpoch() {
         return states.lastKey();
+    }
+
+    /** See {@link CreationHistory#listCreations}. */
+    synchronized List<TableCreation> listCreations(long previousEpoch, long maxEpoch) {
+        return creations.listCreations(previousEpoch, maxEpoch);
     }
 
     /** Returns a response with the placements, Accord tables and fill marks from {@code fromEpoch} up to {@code metadata}. */

@@ -31,6 +31,8 @@ public final class SchemaCapture {
                 .describeHistory(fromEpoch == 0 ? epoch : Math.min(fromEpoch, epoch), metadata)
                 .setEpoch(epoch)
                 .setBarrierEpoch(barrierEpoch)
+                .addAllTableCreations(
+                        placements.listCreations(request.getOldestSnapshotEpoch(), request.getMinimumEpoch()))
                 .setSchemaDifference(indexer.indexSchema(metadata).describeDifference(request.getKnownBucketDigests()))
                 .addAllMembers(ClusterMembers.listMembersWithTokens(metadata))
                 .build();

@@ -16,6 +16,7 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,7 +54,7 @@ class SlowDropIT {
         long stalledEpoch = startStalledDrop("majority", List.of(cluster.getNode(2), cluster.getNode(3)));
 
         assertThat(captureSchema(1, IndexedSchema.EMPTY, 0).getBarrierEpoch()).isEqualTo(stalledEpoch + 1);
-        assertBackupRestores("majority", stalledEpoch);
+        assertThat(backUpAndRestore("majority", stalledEpoch)).hasSize(ROW_COUNT);
     }
 
     @Test
@@ -91,23 +92,62 @@ class SlowDropIT {
         // A node other than the one that gave the known schema sends no table again.
         assertThat(captureSchema(1, schema, 0).getSchemaDifference().getBucketIndexesList())
                 .isEmpty();
-        assertBackupRestores("behind", stalledEpoch);
+        assertThat(backUpAndRestore("behind", stalledEpoch)).hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void stalledNodeDoesNotReturnTheRowsOfATableWhoseIdWasUsedAgain() {
+        long stalledEpoch = startStalledDrop("reused", List.of(cluster.getNode(3)));
+        UUID tableId = cluster.executeOnNode(
+                        1,
+                        ConsistencyLevel.ONE,
+                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'reused' AND table_name = 'items'")
+                .one()
+                .getUuid(0);
+        executeOnFirstNode(
+                "DROP TABLE reused.items", "CREATE TABLE reused.items (id int PRIMARY KEY) WITH id = " + tableId);
+        Polling.waitUntil("node 2 has the new table", () -> cluster.getNode(2).getEpoch() == stalledEpoch + 3);
+        cluster.executeOnNode(1, ConsistencyLevel.QUORUM, "INSERT INTO reused.items (id) VALUES (-1)");
+
+        assertThat(backUpAndRestore("reused", stalledEpoch)).containsExactly(-1);
+    }
+
+    @Test
+    void backupHoldsTheOtherTablesWhileAKeyspaceIsHalfDropped() {
+        cluster.executeDdl(
+                RestoredKeys.describeKeyspace("half", 3),
+                "CREATE TABLE half.first (id int PRIMARY KEY)",
+                "CREATE TABLE half.obsolete (id int PRIMARY KEY)",
+                "CREATE TABLE half.last (id int PRIMARY KEY)");
+        createTables("kept");
+        cluster.runJson("backup");
+        long stalledEpoch = startStalledStatement("half", List.of(cluster.getNode(3)), "DROP KEYSPACE half");
+
+        assertThat(backUpAndRestore("kept", stalledEpoch)).hasSize(ROW_COUNT);
     }
 
     /** Returns the epoch before the drop. A drop waits for the table's open reads after it has removed the store. */
     private long startStalledDrop(String keyspace, List<CassandraNode> nodes) {
+        createTables(keyspace);
+        return startStalledStatement(keyspace, nodes, "DROP TABLE " + keyspace + ".obsolete");
+    }
+
+    private static void createTables(String keyspace) {
         cluster.executeDdl(
                 RestoredKeys.describeKeyspace(keyspace, 3),
                 "CREATE TABLE " + keyspace + ".items (id int PRIMARY KEY)",
                 "CREATE TABLE " + keyspace + ".obsolete (id int PRIMARY KEY)");
         IntStream.range(0, ROW_COUNT)
                 .forEach(id -> cluster.executeCql("INSERT INTO " + keyspace + ".items (id) VALUES (?)", id));
+    }
+
+    private long startStalledStatement(String keyspace, List<CassandraNode> nodes, String statement) {
         long epoch = cluster.getNode(1).getEpoch();
         for (CassandraNode node : nodes) {
             node.getJmx().invoke(STALL, "startRead", keyspace, "obsolete");
             stalledNodes.add(node);
         }
-        executeOnFirstNode("DROP TABLE " + keyspace + ".obsolete");
+        executeOnFirstNode(statement);
         for (CassandraNode node : nodes) {
             Polling.waitUntil("node " + node.getAddress() + " has removed the store", () -> {
                 try (PluginProbe.OpenSnapshot snapshot = new PluginProbe(node).openSnapshot(keyspace + ".obsolete")) {
@@ -118,7 +158,8 @@ class SlowDropIT {
         return epoch;
     }
 
-    private void assertBackupRestores(String keyspace, long stalledEpoch) {
+    /** Returns the restored keys of the table {@code items}. */
+    private List<Integer> backUpAndRestore(String keyspace, long stalledEpoch) {
         JsonNode backup = cluster.runJson("backup", "--require-all-replicas");
 
         assertThat(stalledNodes).allMatch(node -> node.getEpoch() == stalledEpoch);
@@ -127,8 +168,7 @@ class SlowDropIT {
         assertThat(backup.get("schema_epoch").asLong())
                 .isEqualTo(cluster.getNode(1).getEpoch());
         endStalls();
-        assertThat(RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, keyspace) + ".items"))
-                .hasSize(ROW_COUNT);
+        return RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, keyspace) + ".items");
     }
 
     private static CaptureSchemaResponse captureSchema(int nodeNumber, IndexedSchema known, long historyStartEpoch) {
