@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -86,6 +87,12 @@ class FullDataDiskIT {
 
     @Test
     void sortOfOnePartitionsLogStopsAtTheFloor() {
+        // The worker inherits this limit, with which the log does not fit in its heap and is sorted on disk.
+        cluster.getAgent(1).stop();
+        cluster.getAgent(1)
+                .setCommandMapper(command -> Stream.concat(Stream.of("env", "_JAVA_OPTIONS=-Xmx800m"), command.stream())
+                        .toList());
+        cluster.getAgent(1).start();
         TableRows.insertBlobs(cluster, "saved.items", 0, 200, 10);
         Restores.backUpKeyspace(cluster, "saved");
         Polling.waitUntil("the table has a base", () -> ContinuousBackups.hasAllBases(cluster));
