@@ -38,6 +38,7 @@ import java.util.function.BooleanSupplier;
 final class RestoreProcedure {
     private static final Duration RANGE_MOVEMENT_POLL_INTERVAL = Duration.ofSeconds(2);
 
+    private final RestoreDependencies dependencies;
     private final RestoreLog log;
     private final RestoreId id;
     private final RestorePlan plan;
@@ -60,6 +61,7 @@ final class RestoreProcedure {
             BiConsumer<RestoreProgress, TransferProgress> listener)
             throws InterruptedException {
 
+        this.dependencies = dependencies;
         this.log = log;
         this.nodes = nodes;
         id = log.getEntry().id();
@@ -124,6 +126,7 @@ final class RestoreProcedure {
         }
         schema.unmarkTables();
         schema.createViewsOfKeptTables();
+        DropSnapshots.deleteSnapshots(dependencies, nodes, log.getEntry(), plan).ifPresent(progress::addWarning);
         RestoreRelease.endStaging(nodes, id, "");
         return progress.publishProgress(RestorePhase.FINISHED);
     }

@@ -78,6 +78,8 @@ final class TableInspector {
         }
         return inspectStores(stores, request).toBuilder()
                 .setHasLaggingPeer(hasLaggingPeer)
+                .setDropSnapshotBytes(
+                        request.hasDropSnapshots() ? DropSnapshots.deleteSnapshots(request.getDropSnapshots()) : 0)
                 .addAllPaxosTableIds(
                         paxosTableIds.stream().map(SchemaConverter::convertId).toList())
                 .build();
