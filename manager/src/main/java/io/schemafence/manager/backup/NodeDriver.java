@@ -59,21 +59,6 @@ final class NodeDriver {
         SAVED
     }
 
-    /** The steps whose ends are timed, each with what a node that has not ended it is doing. */
-    enum Step {
-        SNAPSHOT("taking its snapshot"),
-        UPLOAD("uploading"),
-        CHECK("reporting its truncations"),
-        MANIFEST("uploading"),
-        AUDIT("auditing its objects");
-
-        final String activity;
-
-        Step(String activity) {
-            this.activity = activity;
-        }
-    }
-
     /** Sends one round's {@code FinishAttempt}, given a request that has only the IDs. */
     @FunctionalInterface
     interface FinishCall {
@@ -91,7 +76,7 @@ final class NodeDriver {
     /** Answers and timers that belong to an earlier attempt are ignored. */
     private AttemptId attemptId = AttemptId.generate();
 
-    private final Map<Step, Duration> endTimes = new EnumMap<>(Step.class);
+    private final Map<NodeStep, Duration> endTimes = new EnumMap<>(NodeStep.class);
     private final Set<TableId> invalidBaseIds = new HashSet<>();
     private final Stopwatch sinceSnapshotStart = Stopwatch.createUnstarted();
     private List<TablePurge> purges = List.of();
@@ -160,8 +145,8 @@ final class NodeDriver {
     }
 
     /** Returns the loop's time at which the current attempt ended {@code step}. */
-    Optional<Duration> findEndTime(Step step) {
-        return step == Step.AUDIT ? audit.flatMap(NodeAudit::findEndTime) : Optional.ofNullable(endTimes.get(step));
+    Optional<Duration> findEndTime(NodeStep step) {
+        return step == NodeStep.AUDIT ? audit.flatMap(NodeAudit::findEndTime) : Optional.ofNullable(endTimes.get(step));
     }
 
     Optional<NodeSnapshot> getSnapshot() {
@@ -232,12 +217,12 @@ final class NodeDriver {
     void requestStateAfter(Supplier<List<TablePurge>> checkedPurges) {
         int requestNumber = ++stateRequestCount;
         stateAfter = Optional.empty();
-        endTimes.remove(Step.CHECK);
+        endTimes.remove(NodeStep.CHECK);
         liveness.expectAnswer();
         callAgent(() -> cluster.readNodeState(member, checkedPurges.get(), getStateTimeout()), state -> {
             if (requestNumber == stateRequestCount) {
                 stateAfter = Optional.of(state);
-                endTimes.put(Step.CHECK, loop.getTime());
+                endTimes.put(NodeStep.CHECK, loop.getTime());
             }
         });
     }
@@ -260,9 +245,9 @@ final class NodeDriver {
                 answer -> {
                     if (requestNumber == finishRequestCount) {
                         phase = Phase.SAVED;
-                        endTimes.put(Step.MANIFEST, loop.getTime());
+                        endTimes.put(NodeStep.MANIFEST, loop.getTime());
                         endTimes.putIfAbsent(
-                                Step.UPLOAD,
+                                NodeStep.UPLOAD,
                                 loop.getTime().minusMillis(answer.getValue().getUploadAgeMillis()));
                         audit = Optional.of(new NodeAudit(context, this, attemptId, answer.getKey()));
                     }
@@ -390,7 +375,7 @@ final class NodeDriver {
         purges = response.getPurgesList();
         unsavedTableCount = response.getUnsavedTableIdsCount();
         phase = Phase.UPLOADING;
-        endTimes.put(Step.SNAPSHOT, loop.getTime());
+        endTimes.put(NodeStep.SNAPSHOT, loop.getTime());
         liveness.expectProgress();
         scheduleForAttempt(context.waits.getFirstProgressDelay(), () -> {
             if (phase == Phase.SAVED) {
@@ -492,7 +477,7 @@ final class NodeDriver {
     private void discardManifest() {
         audit.ifPresent(NodeAudit::cancelAudit);
         audit = Optional.empty();
-        endTimes.remove(Step.MANIFEST);
+        endTimes.remove(NodeStep.MANIFEST);
     }
 
     private void scheduleForAttempt(Duration delay, Runnable task) {

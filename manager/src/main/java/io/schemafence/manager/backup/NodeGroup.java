@@ -1,7 +1,6 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
-import io.schemafence.manager.backup.NodeDriver.Step;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -99,8 +98,8 @@ final class NodeGroup {
     void beginRound() throws InterruptedException {
         while (true) {
             awaitStep(
-                    Step.SNAPSHOT.activity,
-                    driver -> driver.findEndTime(Step.SNAPSHOT),
+                    NodeStep.SNAPSHOT.activity,
+                    driver -> driver.findEndTime(NodeStep.SNAPSHOT),
                     () -> hasSettled(Phase.UPLOADING));
             round.clear();
             streamIncluded()
@@ -229,7 +228,7 @@ final class NodeGroup {
     /** Waits for {@link #requestStates}. A node that does not answer leaves the round, because its snapshot cannot be checked. So does one that has restarted since it reported its data gaps. */
     List<TruncationCheck.NodeStates> awaitStates() throws InterruptedException {
         awaitRoundStep(
-                Step.CHECK,
+                NodeStep.CHECK,
                 () -> streamRound().noneMatch(driver -> driver.getStateAfter().isEmpty() && driver.isAnswerAwaited()));
         List<TruncationCheck.NodeStates> states = new ArrayList<>();
         for (NodeDriver driver : streamRound().toList()) {
@@ -258,7 +257,7 @@ final class NodeGroup {
     /** Waits for {@link #requestManifests} on the nodes that answer, and returns their manifests. */
     List<StoredNode> awaitManifests() throws InterruptedException {
         awaitRoundStep(
-                Step.MANIFEST,
+                NodeStep.MANIFEST,
                 () -> streamRound()
                                 .noneMatch(driver -> driver.getPhase() == Phase.FINISHING
                                         && driver.getLiveness().isAwaited())
@@ -280,7 +279,7 @@ final class NodeGroup {
     /** Waits for the audits that were started. A node that does not answer leaves the round. */
     void awaitAudits() throws InterruptedException {
         awaitRoundStep(
-                Step.AUDIT,
+                NodeStep.AUDIT,
                 () -> streamRound()
                         .noneMatch(driver ->
                                 driver.getAudit().filter(NodeAudit::isAwaited).isPresent()));
@@ -368,7 +367,7 @@ final class NodeGroup {
                 });
     }
 
-    private void awaitRoundStep(Step step, BooleanSupplier isSettled) throws InterruptedException {
+    private void awaitRoundStep(NodeStep step, BooleanSupplier isSettled) throws InterruptedException {
         awaitStep(step.activity, driver -> isInRound(driver) ? driver.findEndTime(step) : Optional.empty(), isSettled);
     }
 

@@ -1,6 +1,5 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.manager.backup.NodeDriver.Step;
 import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
@@ -155,12 +154,12 @@ final class RootWriter {
         RootManifest.Builder timed = manifest.toBuilder();
         for (SavedNode.Builder node : timed.getNodesBuilderList()) {
             NodeDriver driver = nodes.getDriver(HostId.fromBytes(node.getNode().getHostId()));
-            Function<Step, Long> getMillis =
+            Function<NodeStep, Long> getMillis =
                     step -> context.toRequestMillis(driver.findEndTime(step).orElseThrow());
             node.getStepTimesBuilder()
-                    .setSnapshotMillis(getMillis.apply(Step.SNAPSHOT))
-                    .setUploadMillis(Math.max(getMillis.apply(Step.SNAPSHOT), getMillis.apply(Step.UPLOAD)))
-                    .setManifestMillis(getMillis.apply(Step.MANIFEST));
+                    .setSnapshotMillis(getMillis.apply(NodeStep.SNAPSHOT))
+                    .setUploadMillis(Math.max(getMillis.apply(NodeStep.SNAPSHOT), getMillis.apply(NodeStep.UPLOAD)))
+                    .setManifestMillis(getMillis.apply(NodeStep.MANIFEST));
         }
         return timed.build();
     }
