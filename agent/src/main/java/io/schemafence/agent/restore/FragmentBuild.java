@@ -3,11 +3,15 @@ package io.schemafence.agent.restore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeSet;
 import io.schemafence.agent.backup.CallErrors;
 import io.schemafence.agent.restore.peer.FragmentStore;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.ReplicaEntry;
+import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.agent.restore.plan.UnreadableReplicaException;
 import io.schemafence.protocol.agent.ServedSeries;
 import io.schemafence.protocol.agent.UnreadableRanges;
@@ -16,6 +20,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.BuildResult;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
+import io.schemafence.protocol.plugin.FragmentOutput;
 import io.schemafence.protocol.plugin.InputFile;
 import io.schemafence.protocol.plugin.RestoreSpaceGuard;
 import java.io.Closeable;
@@ -133,7 +138,7 @@ final class FragmentBuild implements SstableDestination {
         try (Closeable pacing = shared.services().governor().addDownload()) {
             SavedSource.Contents contents = source.openContents();
             try (StagingPipeline pipeline = new StagingPipeline(
-                    resources, contents.packs(), shared.options(), selectDirectory(), this, downloadedBytes)) {
+                    resources, contents.packs(), selectOptions(remaining), selectDirectory(), this, downloadedBytes)) {
                 pipeline.stageTables(contents.nodes(), remaining);
             }
         } finally {
@@ -241,6 +246,19 @@ final class FragmentBuild implements SstableDestination {
         Objects.requireNonNullElse(resultsByTaskName.remove(table.id()), Map.<String, BuildResult>of())
                 .values()
                 .forEach(result -> locations.remove(result.getFragmentFile().getPath()));
+    }
+
+    /** Every request carries the cut tokens, of which a saved node of a large ring has few in its ranges. */
+    private BuildSstableRequest selectOptions(List<PlannedTable> tables) {
+        Set<ImmutableRangeSet<Long>> rangeSets = Sets.newIdentityHashSet();
+        tables.forEach(table -> rangeSets.add(table.targetRanges()));
+        RangeSet<Long> tokens = TreeRangeSet.create();
+        rangeSets.forEach(tokens::addAll);
+        return shared.options().toBuilder()
+                .setFragmentOutput(FragmentOutput.newBuilder()
+                        .addAllCutTokens(TokenSets.selectCutTokens(
+                                shared.options().getFragmentOutput().getCutTokensList(), tokens)))
+                .build();
     }
 
     /** Each target decides whether the other replicas suffice in its own ranges. */

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Streams;
 import io.schemafence.agent.restore.peer.Peer;
 import io.schemafence.agent.restore.plan.TableBatch;
-import io.schemafence.agent.restore.plan.TokenSets;
 import io.schemafence.protocol.agent.ShuffleSchedule;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
@@ -59,9 +58,9 @@ record ReaderSchedule(
 
     /** Returns whether one reader has all batches of {@code source}, and builds them for most of the ring. */
     boolean readsMostOf(HostId source) {
-        double minTokenCount = SavedSource.MIN_CACHED_FRACTION * TokenSets.countTokens(TokenRanges.WHOLE_RING);
+        double minTokenCount = SavedSource.MIN_CACHED_FRACTION * TokenRanges.countTokens(TokenRanges.WHOLE_RING);
         return readers.getOrDefault(source, List.of()).size() == 1
-                && neededRanges.values().stream().anyMatch(ranges -> TokenSets.countTokens(ranges) >= minTokenCount);
+                && neededRanges.values().stream().anyMatch(ranges -> TokenRanges.countTokens(ranges) >= minTokenCount);
     }
 
     /** Returns the builds that this agent must hold, in order, each with its tokens. */

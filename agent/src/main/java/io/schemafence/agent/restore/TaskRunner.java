@@ -3,6 +3,7 @@ package io.schemafence.agent.restore;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.plan.BuildTask;
 import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.TaskInput;
@@ -28,13 +29,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Provides the inputs of a table's tasks, and has the worker build their SSTables. Thread-safe. */
 final class TaskRunner {
     private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+
+    /** A smaller file is sent in the request, because a stream costs several round trips. */
+    private static final int MAX_INLINE_FILE_BYTES = 256 << 10;
+
+    private static final int MAX_INLINE_BYTES = 1 << 20;
 
     private final SstableWorker worker;
     private final FileStreamServer streams;
@@ -146,10 +154,19 @@ final class TaskRunner {
             throws IOException, InterruptedException {
         Map<StreamedFile, TaskInput> inputs = new HashMap<>();
         List<Long> streamIds = new ArrayList<>();
+        AtomicLong inlineBytes = new AtomicLong();
         request.setStreamSocket(streams.getSocketPath().toString());
         try {
             for (TaskInput input : task.inputs()) {
                 request.addInputs(input.locateFiles((component, file) -> {
+                    Optional<ByteString> content =
+                            file.getSize() <= MAX_INLINE_FILE_BYTES && inlineBytes.get() < MAX_INLINE_BYTES
+                                    ? extents.findPrefetchedContent(file)
+                                    : Optional.empty();
+                    if (content.isPresent()) {
+                        inlineBytes.addAndGet(file.getSize());
+                        return InputFile.newBuilder().setContent(content.get());
+                    }
                     StreamedFile streamed = new StreamedFile(
                             extents, file, selectRetention(component, file), TaskInput.MAX_READ_AHEAD_BYTES);
                     inputs.put(streamed, input);

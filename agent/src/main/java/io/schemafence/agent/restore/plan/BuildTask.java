@@ -6,6 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.plugin.DiskContents;
 import io.schemafence.protocol.plugin.SstableComponents;
 import java.util.List;
@@ -53,13 +54,13 @@ public record BuildTask(
                 double inputBytes =
                         (double) input.source().size() * input.source().computeFraction(input.ranges());
                 logBytes += inputBytes;
-                maxBytesPerToken = Math.max(maxBytesPerToken, inputBytes / TokenSets.countTokens(input.ranges()));
+                maxBytesPerToken = Math.max(maxBytesPerToken, inputBytes / TokenRanges.countTokens(input.ranges()));
                 logRanges.addAll(input.ranges());
             }
         }
         // Replicas renew their bases at different times, so the longest log can exceed expectedBytes, which is a mean.
         double outputBytes = Math.max(
-                (double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenSets.countTokens(logRanges)));
+                (double) expectedBytes, Math.min(logBytes, maxBytesPerToken * TokenRanges.countTokens(logRanges)));
         return Math.round(outputBytes + Math.min(logBytes, outputBytes / 2 + (double) disk.getSpareBytes()));
     }
 

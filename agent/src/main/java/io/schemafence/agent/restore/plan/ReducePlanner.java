@@ -3,6 +3,7 @@ package io.schemafence.agent.restore.plan;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.DiskContents;
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ public final class ReducePlanner {
     }
 
     private double countTokens(ImmutableRangeSet<Long> ranges) {
-        return tokenCounts.computeIfAbsent(ranges, TokenSets::countTokens);
+        return tokenCounts.computeIfAbsent(ranges, TokenRanges::countTokens);
     }
 
     private static double sumSavedBytes(List<FragmentInput> inputs) {

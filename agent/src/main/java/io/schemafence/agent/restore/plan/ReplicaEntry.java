@@ -158,7 +158,7 @@ public record ReplicaEntry(
 
     /** Returns the expected fraction of the partitions that lie in {@code ranges}, which are valid ones. */
     public double computeFraction(ImmutableRangeSet<Long> ranges) {
-        return TokenSets.countTokens(ranges) / TokenSets.countTokens(validRanges);
+        return TokenRanges.countTokens(ranges) / TokenRanges.countTokens(validRanges);
     }
 
     private static String getComponent(DataEntry entry, StoredFile file) {

@@ -285,14 +285,15 @@ public final class SourceNodes implements Closeable {
      */
     private List<PlannedTable> divideTable(PlannedTable table) {
         DoubleAdder weight = new DoubleAdder();
-        double tokenCount = TokenSets.countTokens(table.targetRanges());
+        double tokenCount = TokenRanges.countTokens(table.targetRanges());
         visitNodes(List.of(table), (hostId, nodeTables) -> {
             ImmutableRangeSet<Long> ranges = selectRanges(table, hostId);
             var unused = DamagedObjects.catchDamage(() -> forEachEntry(
                     hostId,
                     nodeTables,
                     entry -> weight.add(1
-                            - TokenSets.countTokens(ranges.subRangeSet(ReplicaEntry.getBounds(entry))) / tokenCount)));
+                            - TokenRanges.countTokens(ranges.subRangeSet(ReplicaEntry.getBounds(entry)))
+                                    / tokenCount)));
         });
         long partCount = 1 + (long) weight.sum() / MAX_GROUP_ENTRY_COUNT;
         if (partCount == 1) {

@@ -53,7 +53,7 @@ final class TaskPlanner {
                 && selected.stream().map(ReplicaEntry::hostId).distinct().count() == 1;
         List<Iterable<BuildTask>> tasks = new ArrayList<>();
         for (TargetDisk disk : table.disks()) {
-            ImmutableRangeSet<Long> ranges = disk.ranges().intersection(table.targetRanges());
+            ImmutableRangeSet<Long> ranges = TokenSets.intersect(disk.ranges(), table.targetRanges());
             List<ReplicaEntry> onDisk = selectEntries(selected, ranges);
             List<ReplicaEntry> merged = new ArrayList<>();
             for (ReplicaEntry source : onDisk) {
@@ -135,8 +135,8 @@ final class TaskPlanner {
     private Iterable<BuildTask> planMerges(
             List<ReplicaEntry> entries, TargetDisk disk, ImmutableRangeSet<Long> ranges, boolean besideCopies) {
         long expectedBytes = estimateMergedBytes(entries, ranges);
-        long diskBytes =
-                (long) ((double) expectedBytes * TokenSets.countTokens(disk.ranges()) / TokenSets.countTokens(ranges));
+        long diskBytes = (long)
+                ((double) expectedBytes * TokenRanges.countTokens(disk.ranges()) / TokenRanges.countTokens(ranges));
         // Each slice reads a file without a partition index from its start. Together they may read the output's size
         // again.
         List<ReplicaEntry> unindexed =
@@ -173,9 +173,9 @@ final class TaskPlanner {
         double largeInputsPerToken = entries.stream()
                         .filter(source -> source.size() >= LARGE_INPUT_BYTES)
                         .mapToDouble(source ->
-                                TokenSets.countTokens(source.validRanges().intersection(ranges)))
+                                TokenRanges.countTokens(source.validRanges().intersection(ranges)))
                         .sum()
-                / TokenSets.countTokens(ranges);
+                / TokenRanges.countTokens(ranges);
         return Math.min(
                 PARALLEL_SLICE_COUNT,
                 expectedBytes / (MIN_SLICE_BYTES_PER_INPUT * Math.max(1, Math.round(largeInputsPerToken))));
@@ -197,7 +197,7 @@ final class TaskPlanner {
         for (ReplicaEntry source : selected) {
             ImmutableRangeSet<Long> skipped = table.skippedRanges().get(source.hostId());
             ImmutableRangeSet<Long> ranges =
-                    source.validRanges().intersection(skipped == null ? slice : slice.difference(skipped));
+                    TokenSets.intersect(source.validRanges(), skipped == null ? slice : slice.difference(skipped));
             if (!ranges.isEmpty()) {
                 inputs.add(TaskInput.createForMerge(source, ranges));
             }
@@ -221,7 +221,7 @@ final class TaskPlanner {
         double selectedBytes = 0;
         Map<HostId, RangeSet<Long>> coveredByNode = new HashMap<>();
         for (ReplicaEntry source : entries) {
-            ImmutableRangeSet<Long> selected = source.validRanges().intersection(ranges);
+            ImmutableRangeSet<Long> selected = TokenSets.intersect(source.validRanges(), ranges);
             selectedBytes += (double) source.size() * source.computeFraction(selected);
             coveredByNode
                     .computeIfAbsent(source.hostId(), unused -> TreeRangeSet.create())
@@ -230,9 +230,9 @@ final class TaskPlanner {
         RangeSet<Long> covered = TreeRangeSet.create();
         coveredByNode.values().forEach(covered::addAll);
         double replicaCount = coveredByNode.values().stream()
-                        .mapToDouble(TokenSets::countTokens)
+                        .mapToDouble(TokenRanges::countTokens)
                         .sum()
-                / TokenSets.countTokens(covered);
+                / TokenRanges.countTokens(covered);
         return (long) (selectedBytes / replicaCount);
     }
 }

@@ -7,6 +7,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.repository.pack.Extents;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,19 @@ public final class TableExtents implements AutoCloseable {
     public TableExtents(ExtentLoader loader, Map<Extent, byte[]> prefetched) {
         this.loader = loader;
         this.prefetched = prefetched;
+    }
+
+    /** Returns the bytes of {@code file} if all of them were read ahead. */
+    public Optional<ByteString> findPrefetchedContent(SavedFile file) {
+        List<ByteString> parts = new ArrayList<>();
+        for (Extent extent : file.getExtents()) {
+            byte[] bytes = prefetched.get(extent);
+            if (bytes == null) {
+                return Optional.empty();
+            }
+            parts.add(UnsafeByteOperations.unsafeWrap(bytes));
+        }
+        return Optional.of(ByteString.copyFrom(parts)).filter(content -> content.size() == file.getSize());
     }
 
     /** Writes private, verified copies of the files, several extents at a time. */

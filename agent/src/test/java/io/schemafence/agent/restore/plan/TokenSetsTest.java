@@ -39,8 +39,8 @@ class TokenSetsTest {
         assertThat(TokenRanges.toRanges(disjointUnion.build())).isEqualTo(ranges);
         assertThat(slices)
                 .hasSizeLessThanOrEqualTo(sliceCount)
-                .allSatisfy(slice -> assertThat(TokenSets.countTokens(slice))
-                        .isLessThanOrEqualTo(TokenSets.countTokens(tokens) / sliceCount * 1.001 + 1));
+                .allSatisfy(slice -> assertThat(TokenRanges.countTokens(slice))
+                        .isLessThanOrEqualTo(TokenRanges.countTokens(tokens) / sliceCount * 1.001 + 1));
     }
 
     private static TokenRange createRange(long start, long end) {
