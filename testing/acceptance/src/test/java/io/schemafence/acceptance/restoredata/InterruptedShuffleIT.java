@@ -70,7 +70,7 @@ class InterruptedShuffleIT {
 
             Restores.assertCompleted(restore);
             assertEveryReplicaIsFilled("resumed", 1);
-            System.out.println("RESULT " + restore);
+            assertThat(restore.get("downloaded_bytes").asLong()).isBetween(SAVED_BYTES, SAVED_BYTES * 11 / 10);
         } finally {
             manager.start();
         }
@@ -91,9 +91,8 @@ class InterruptedShuffleIT {
         getReaderProxy().setBlocked(false);
         incrementCounters("repeated");
 
-        JsonNode restore = cluster.runJson("restore", backupId, "--rename", "saved=repeated");
+        cluster.runJson("restore", backupId, "--rename", "saved=repeated");
 
-        System.out.println("RESULT " + restore);
         assertEveryReplicaIsFilled("repeated", 2);
         Polling.waitUntil(
                 "no node has fragments",
