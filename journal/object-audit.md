@@ -57,6 +57,15 @@ trailer or a temporarily restored archive. A false report would then have hidden
 
 [segment-totals.md](segment-totals.md) has the times of the large node.
 
+## Checks on real nodes
+
+| Check | Result |
+| --- | --- |
+| `AuditIT`: no budget, rollbacks with and without an agent's restart, a loss during a backup, the background pass, a late pass | Passes |
+| 29 rollbacks before or during backups of three nodes without a budget | 3 backups failed for a lost root, and 26 passed `verify --read-data` |
+| `CatalogIntegrityIT` and `DamageIT` without a budget | The tests of rollbacks pass. `backupThatMissesAPackMarksEveryBackup` fails, which is the changed promise |
+| A repository and an agent's state of 6981cac | The first backup uploads nothing. After `cleanup --full`, an old backup, a new one and a point verify and restore equal rows |
+
 ## What remains
 
 A pass reads one page for each directory with a needed object. If each pack is replaced with a probability of 3% an hour, a directory keeps one for 230 hours, so a node

@@ -219,6 +219,11 @@ class CatalogIntegrityIT {
     void backupSurvivesADamagedMetadataObjectOfEveryKind(boolean deletesObjects) {
         IntStream.range(0, 4).forEach(index -> Orders.takeBackup(cluster));
         String id = addRowsAndTakeBackup();
+        // A backup is listed as soon as the first copy of its commit record is stored.
+        await("the mirror of the newest record")
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> store.findSize(findLastKey("catalog/records/.*").replace("/records/", "/mirrors/"))
+                        .isPresent());
         List<String> damagedKeys = Stream.of(
                         "repository.properties",
                         "catalog/records/.*",
