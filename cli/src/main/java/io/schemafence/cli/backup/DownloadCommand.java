@@ -18,10 +18,13 @@ import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiException;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.ResolvedBackup;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.verify.CopyScanner;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -58,8 +61,16 @@ final class DownloadCommand extends Subcommand {
         // The worker starts while this JVM reads the catalog and the schema.
         try (SstableWorker worker = launchWorker();
                 Repository repository = openRepository()) {
+            CatalogState state = repository.getCatalog().read();
+            CopyScanner copy = new CopyScanner(repository.getStore(), state);
             ResolvedBackup resolved = BackupResolver.resolveBackup(
-                    repository.getStore(), repository.getCatalog().read(), backup, tables);
+                    repository.getStore(),
+                    state,
+                    backup,
+                    tables,
+                    false,
+                    source -> !repository.getCatalog().isOriginal(state)
+                            && copy.lacksObjects(source, List.of(TableSet.of(tables))));
             resolved.warnings().forEach(warning -> getOutput().printMessage("warning: " + warning));
             BackupDownloader downloader = new BackupDownloader(repository, worker);
             String actor = "user:" + System.getProperty("user.name");

@@ -77,6 +77,18 @@ class LaggingCopyIT {
     }
 
     @Test
+    void downloadTakesTheNewestWholeBackupToo() {
+        CommandResult download = target.runCli(
+                        "download",
+                        "latest",
+                        "--output-directory",
+                        FIXTURE.createDirectory().toString())
+                .requireSuccess();
+
+        assertThat(download.stderr()).contains("latest is " + wholeBackupId);
+    }
+
+    @Test
     void dryRunOfAPartialSourceIsRefused() {
         for (String id : List.of(partialBackupId, partialPointId)) {
             CommandResult plan = target.runCli("restore", id, "--dry-run");

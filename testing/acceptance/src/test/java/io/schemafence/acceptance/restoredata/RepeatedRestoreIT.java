@@ -34,10 +34,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Restores into a new cluster of two nodes, from the repository of a lost one that had a rate limit of 1 KiB/s. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepeatedRestoreIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -215,6 +219,18 @@ class RepeatedRestoreIT {
         target.runJson(arguments);
         assertRows("abandoned");
         assertThat(countLogLines("Planning restore-")).isEqualTo(planningCount + 2);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void adoptionLiftsTheLostClustersRateLimit() {
+        target.runJson("repository", "adopt", "--yes");
+
+        assertThat(target.runCli("status", "--json")
+                        .parseJson()
+                        .at("/repository/rate_limit_bytes_per_second")
+                        .isNull())
+                .isTrue();
     }
 
     private static ClusterSettings.Builder configureCluster(ClusterSettings.Builder settings) {
