@@ -77,15 +77,19 @@ record KeptFiles(StagingDirectories node) {
         return node.getKeptDirectories().stream().mapToLong(KeptFiles::sumBytes).sum();
     }
 
-    /** Deletes the files after {@link #RETENTION}, or once a disk has less free space than a quarter of theirs. */
+    /** Deletes the files after {@link #RETENTION}, or once space is short. */
     void deleteExpiredFiles(Instant now) throws IOException {
         if (getKeyFile().toFile().lastModified() < now.minus(RETENTION).toEpochMilli()
-                || node.getKeptDirectories().stream()
-                        .filter(Files::exists)
-                        .anyMatch(directory ->
-                                RestoreSpaceGuard.getAvailableBytes(directory) <= sumBytes(directory) / 4)) {
+                || isSpaceShort(node.getKeptDirectories())) {
             deleteFiles();
         }
+    }
+
+    /** Returns whether the disk of one of {@code directories} has less free space than a quarter of that directory's size. */
+    static boolean isSpaceShort(List<Path> directories) {
+        return directories.stream()
+                .filter(Files::exists)
+                .anyMatch(directory -> RestoreSpaceGuard.getAvailableBytes(directory) <= sumBytes(directory) / 4);
     }
 
     private void deleteFiles() throws IOException {

@@ -37,7 +37,7 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
 
     @Override
     public void describeSource(DescribeSourceRequest request, StreamObserver<SourceDescription> observer) {
-        answerUntilCancelled(observer, () -> staging.describeSource(request.getPlan()));
+        answerUntilCancelled(observer, () -> staging.describeSource(request));
     }
 
     @Override

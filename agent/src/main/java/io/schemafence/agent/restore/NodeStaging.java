@@ -13,6 +13,7 @@ import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.agent.restore.worker.WorkerCommand;
 import io.schemafence.protocol.agent.CheckPeersRequest;
 import io.schemafence.protocol.agent.CheckPeersResponse;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.FreeSpace;
 import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
@@ -116,11 +117,14 @@ public final class NodeStaging implements Closeable {
                 new Semaphore(BatchReducer.PREFETCH_BYTES, true));
     }
 
-    SourceDescription describeSource(StagingPlan request) throws IOException {
+    SourceDescription describeSource(DescribeSourceRequest request) throws IOException {
         ObjectStore store = resources.getStore();
         Path temporaryDirectory = Path.of(plugin.describeNode().getDataDirectories(0));
         try (SourceNodes sources = new SourceNodes(
-                store, RootManifests.read(store, request.getRootManifest()), manifestReaders, temporaryDirectory)) {
+                store,
+                RootManifests.read(store, request.getPlan().getRootManifest()),
+                manifestReaders,
+                temporaryDirectory)) {
             return new SourceDescriber(sources, store, manifestReaders, resources.getWorker())
                     .describeSource(request, Instant.now());
         }
@@ -160,7 +164,7 @@ public final class NodeStaging implements Closeable {
 
     Grants readSavedGrants(ReadSavedGrantsRequest request) throws IOException, InterruptedException {
         try (NodePlan plan = resolvePlan(request.getPlan())) {
-            return new SavedGrantReader(plan).readGrants(resources, request.getKeyspacesList());
+            return new SavedGrantReader(plan).readGrants(resources, request);
         } catch (RuntimeException e) {
             throw SavedGrantReader.classifyFailure(e);
         }
@@ -279,10 +283,7 @@ public final class NodeStaging implements Closeable {
         try {
             for (RestoreId restoreId : listRunningRestores()) {
                 if (isAbandoned(restoreId.value())) {
-                    LOG.warn(
-                            "No manager has asked for {} for {}; deleting its staged files",
-                            restoreId,
-                            ABANDONMENT_TIMEOUT);
+                    LOG.warn("No manager has asked for {} for {}; stopping its work", restoreId, ABANDONMENT_TIMEOUT);
                     stopRestore(restoreId);
                 }
             }
@@ -293,7 +294,8 @@ public final class NodeStaging implements Closeable {
             KeptFiles kept = new KeptFiles(directories);
             kept.deleteExpiredFiles(Instant.now());
             keptBytes = kept.sumBytes();
-            directories.deleteAbandonedFiles(id -> !running.contains(id) && isAbandoned(id), Instant.now());
+            directories.deleteAbandonedFiles(
+                    id -> !running.contains(id) && mayDeleteFiles(directories, id), Instant.now());
         } catch (PluginException e) {
             LOG.debug("Cannot find the staging directories", e);
         } catch (IOException e) {
@@ -302,11 +304,21 @@ public final class NodeStaging implements Closeable {
         return CLEANING_INTERVAL;
     }
 
+    /** The store or the managers may be down for hours, so a restore's files stay as long as those of a failed one. */
+    private boolean mayDeleteFiles(StagingDirectories directories, String name) {
+        return isAbandoned(name)
+                && (!RestoreId.isValid(name)
+                        || getIdleTime(name).compareTo(KeptFiles.RETENTION) > 0
+                        || KeptFiles.isSpaceShort(directories.getDirectories(new RestoreId(name))));
+    }
+
     private boolean isAbandoned(String restoreId) {
+        return getIdleTime(restoreId).compareTo(ABANDONMENT_TIMEOUT) > 0;
+    }
+
+    private Duration getIdleTime(String restoreId) {
         return idleTimes
-                        .computeIfAbsent(restoreId, unused -> Stopwatch.createStarted())
-                        .elapsed()
-                        .compareTo(ABANDONMENT_TIMEOUT)
-                > 0;
+                .computeIfAbsent(restoreId, unused -> Stopwatch.createStarted())
+                .elapsed();
     }
 }

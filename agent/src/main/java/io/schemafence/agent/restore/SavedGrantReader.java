@@ -3,6 +3,7 @@ package io.schemafence.agent.restore;
 import com.google.common.base.Throwables;
 import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.stream.DamagedObjects;
+import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.plugin.MergeInput;
@@ -19,9 +20,10 @@ final class SavedGrantReader {
         this.plan = plan;
     }
 
-    /** Returns the grants on {@code keyspaces} and on what they contain. */
-    Grants readGrants(StagingResources resources, List<String> keyspaces) throws IOException, InterruptedException {
-        PlannedTable table = plan.tables().get(0);
+    /** Returns the grants on the request's keyspaces and on what they contain. */
+    Grants readGrants(StagingResources resources, ReadSavedGrantsRequest request)
+            throws IOException, InterruptedException {
+        PlannedTable table = plan.sources().applyLocations(plan.tables().get(0), request.getLocationsList());
         try (TemporarySstables sstables = new TemporarySstables(plan.sources(), plan.generateTemporaryPath())) {
             List<MergeInput> inputs = sstables.stageTable(resources, table);
             return inputs.isEmpty()
@@ -31,7 +33,7 @@ final class SavedGrantReader {
                             .decodeGrants(DecodeGrantsRequest.newBuilder()
                                     .setTable(table.parseDefinition())
                                     .addAllInputs(inputs)
-                                    .addAllKeyspaces(keyspaces)
+                                    .addAllKeyspaces(request.getKeyspacesList())
                                     .build());
         }
     }

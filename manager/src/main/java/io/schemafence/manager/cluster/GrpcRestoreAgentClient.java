@@ -78,7 +78,7 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
 
     @Override
     public CompletableFuture<Grants> readSavedGrants(String endpoint, ReadSavedGrantsRequest request) {
-        return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, CALL_TIMEOUT);
+        return agents.callAgent(endpoint, NodeRestoreGrpc.getReadSavedGrantsMethod(), request, LONG_CALL_TIMEOUT);
     }
 
     @Override

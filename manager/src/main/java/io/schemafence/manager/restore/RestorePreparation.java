@@ -61,7 +61,6 @@ import io.schemafence.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -115,30 +114,22 @@ final class RestorePreparation {
         SourceSelection selection = new SourceSelection(source, request, findings);
         planning.enterStep(PlanningView.Step.CHECKING_SCHEMA);
         SchemaDescription description = schema.describeSchema(selection.getTargetKeyspaceNames());
-        RestoreTarget target = new RestoreTarget(
-                description.getSchema(),
-                description.getRingList(),
-                view.getStates().stream().map(NodeState::getCassandraVersion).collect(toSet()),
-                selectIds(otherRestores, RestoreEntry::isRunning),
-                selectIds(otherRestores, restore -> !restore.isRunning()),
-                findRepetition(otherRestores, description.getSchema(), view));
+        RestoreTarget target = describeTarget(description, view, otherRestores);
         RestorePlan plan = StagingOptions.addOptions(
                 new RestorePlanner(id, request, target, findings).planRestore(source, selection), request, selection);
         Epoch epoch = new Epoch(plan.getEpoch());
         offerCompleteRoles();
-        CompletableFuture<Grants> savedGrants = new SavedGrants(nodes, schema, findings)
-                .readGrants(
-                        id,
-                        source,
-                        new GrantMapping(
-                                plan,
-                                request.renames(),
-                                new SchemaIndex(target.schema()),
-                                table -> wasReplacedBefore(table, otherRestores)));
-        Optional<ReplicaChecks> replicaChecks = findings.getProblems().isEmpty()
-                ? Optional.of(
-                        new ReplicaChecks(nodes, findings, id, plan, root, selection, dryRun, planning::setNodeCounts))
-                : Optional.empty();
+        GrantMapping mapping = new GrantMapping(
+                plan,
+                request.renames(),
+                new SchemaIndex(target.schema()),
+                table -> wasReplacedBefore(table, otherRestores));
+        List<ByteString> authTableIds =
+                SavedGrants.listTableIds(source, mapping, request.hasOption(RestoreOption.ROLES));
+        ReplicaChecks replicaChecks = new ReplicaChecks(
+                nodes, findings, id, plan, root, selection, authTableIds, dryRun, planning::setNodeCounts);
+        SavedGrants grantReader = new SavedGrants(nodes, schema, findings, replicaChecks.locateTables());
+        CompletableFuture<Grants> savedGrants = grantReader.readGrants(id, source, mapping);
         if (findings.getProblems().isEmpty()) {
             StatementValidation.findRejections(
                             nodes.getLoop(), schema, plan, new SchemaSteps(id, epoch, new SchemaIndex(target.schema())))
@@ -149,9 +140,8 @@ final class RestorePreparation {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
         planning.enterStep(PlanningView.Step.CHECKING_NODES);
-        ReplicaChecks.Result replicas = findings.getProblems().isEmpty()
-                ? replicaChecks.orElseThrow().finishChecks()
-                : ReplicaChecks.Result.EMPTY;
+        ReplicaChecks.Result replicas =
+                findings.getProblems().isEmpty() ? replicaChecks.finishChecks() : ReplicaChecks.Result.EMPTY;
         plan = addDataPath(plan, replicas);
         checkTablesAreEmpty(
                 filterByAction(plan, Action.FILL).stream()
@@ -166,7 +156,13 @@ final class RestorePreparation {
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
-        plan = addGrants(plan, LoopFutures.awaitResult(nodes.getLoop(), savedGrants), source, otherRestores, dryRun);
+        plan = addGrants(
+                plan,
+                LoopFutures.awaitResult(nodes.getLoop(), savedGrants),
+                grantReader,
+                source,
+                otherRestores,
+                dryRun);
         return new Result(
                 new PreparedRestore(
                         id,
@@ -190,6 +186,7 @@ final class RestorePreparation {
     private RestorePlan addGrants(
             RestorePlan plan,
             Grants savedGrants,
+            SavedGrants grantReader,
             RestoreSource source,
             List<RestoreEntry> otherRestores,
             boolean dryRun)
@@ -198,7 +195,7 @@ final class RestorePreparation {
         if (request.hasOption(RestoreOption.ROLES)) {
             grants.putAllDatacenterRenames(request.datacenters());
             if (!plan.getSchemaOnly() && !dryRun) {
-                grants.addAllRoles(new SavedGrants(nodes, schema, findings).readRoleNames(id, source));
+                grants.addAllRoles(grantReader.readRoleNames(id, source));
             }
         }
         RestorePlan.Builder builder = plan.toBuilder().setSavedGrants(grants);
@@ -206,6 +203,18 @@ final class RestorePreparation {
             builder.setOtherGuards(readOtherGuards(otherRestores));
         }
         return builder.build();
+    }
+
+    private RestoreTarget describeTarget(
+            SchemaDescription description, ClusterView view, List<RestoreEntry> otherRestores)
+            throws InterruptedException {
+        return new RestoreTarget(
+                description.getSchema(),
+                description.getRingList(),
+                view.getStates().stream().map(NodeState::getCassandraVersion).collect(toSet()),
+                selectIds(otherRestores, RestoreEntry::isRunning),
+                selectIds(otherRestores, restore -> !restore.isRunning()),
+                findRepetition(otherRestores, description.getSchema(), view));
     }
 
     private Repetition findRepetition(List<RestoreEntry> otherRestores, ClusterSchema current, ClusterView view)

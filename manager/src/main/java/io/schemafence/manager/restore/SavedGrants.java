@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
@@ -12,6 +14,7 @@ import io.schemafence.protocol.agent.AssignedRanges;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
 import io.schemafence.protocol.agent.ReadSavedGrantsRequest;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
@@ -27,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Has one agent read, from the backup, the grants that a restore writes and the names of the roles. */
 final class SavedGrants {
@@ -36,11 +40,30 @@ final class SavedGrants {
     private final TargetNodes nodes;
     private final SchemaClient schema;
     private final Findings findings;
+    private final CompletableFuture<List<TableLocation>> locations;
 
-    SavedGrants(TargetNodes nodes, SchemaClient schema, Findings findings) {
+    SavedGrants(
+            TargetNodes nodes,
+            SchemaClient schema,
+            Findings findings,
+            CompletableFuture<List<TableLocation>> locations) {
+        this.locations = locations;
         this.nodes = nodes;
         this.schema = schema;
         this.findings = findings;
+    }
+
+    /** Returns the IDs of the saved tables that will be read. */
+    static List<ByteString> listTableIds(RestoreSource source, GrantMapping mapping, boolean readsRoles) {
+        SchemaIndex saved = new SchemaIndex(source.schema());
+        return Stream.concat(
+                        saved
+                                .findTable(PERMISSIONS_TABLE)
+                                .filter(table -> !mapping.getSourceKeyspaces().isEmpty())
+                                .stream(),
+                        saved.findTable(ROLES_TABLE).filter(table -> readsRoles).stream())
+                .map(TableDefinition::getId)
+                .toList();
     }
 
     /** Returns the grants under the target's names. Damage to them gives a warning, because it must not keep the rows from a restore. */
@@ -55,9 +78,9 @@ final class SavedGrants {
             findings.addWarning(
                     "The backup lacks a quorum of replicas of system_auth, so some grants on the restored tables may be missing");
         }
-        ReadSavedGrantsRequest request = createRequest(id, source, table.get(), mapping.getSourceKeyspaces());
-        return nodes.retryCall(
-                        () -> readOnce(request, "The tables are restored without their grants, which cannot be read: "))
+        return createRequest(id, source, table.get(), mapping.getSourceKeyspaces())
+                .thenCompose(request -> nodes.retryCall(() ->
+                        readOnce(request, "The tables are restored without their grants, which cannot be read: ")))
                 .thenApply(mapping::mapGrants);
     }
 
@@ -66,7 +89,8 @@ final class SavedGrants {
         if (table.isEmpty()) {
             return List.of();
         }
-        ReadSavedGrantsRequest request = createRequest(id, source, table.get(), List.of());
+        ReadSavedGrantsRequest request =
+                LoopFutures.awaitResult(nodes.getLoop(), createRequest(id, source, table.get(), List.of()));
         return LoopFutures.awaitResult(
                         nodes.getLoop(),
                         nodes.retryCall(() -> readOnce(
@@ -74,12 +98,14 @@ final class SavedGrants {
                 .getRolesList();
     }
 
-    private static ReadSavedGrantsRequest createRequest(
+    private CompletableFuture<ReadSavedGrantsRequest> createRequest(
             RestoreId id, RestoreSource source, TableDefinition table, List<String> keyspaces) {
-        return ReadSavedGrantsRequest.newBuilder()
+        return locations.thenApply(found -> ReadSavedGrantsRequest.newBuilder()
                 .addAllKeyspaces(keyspaces)
                 .setPlan(planWholeTable(id, source, table))
-                .build();
+                .addAllLocations(Iterables.filter(
+                        found, location -> location.getTableId().equals(table.getId())))
+                .build());
     }
 
     /** Returns the plan with which one agent stages all rows of the saved {@code table}. */

@@ -10,6 +10,7 @@ import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.TargetDisk;
 import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.agent.restore.worker.SstableWorker;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.ExpiredRows;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
 import io.schemafence.protocol.agent.SourceDescription;
@@ -18,6 +19,7 @@ import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ObjectStore;
 import java.io.IOException;
@@ -30,6 +32,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,9 +53,14 @@ public final class SourceDescriber {
         this.sources = sources;
     }
 
-    /** Describes the tables of {@code plan} on the saved node that it names. */
-    public SourceDescription describeSource(StagingPlan plan, Instant now) throws IOException {
-        List<PlannedTable> tables = planTables(plan);
+    /** Describes the request's tables on the saved node that it names. */
+    public SourceDescription describeSource(DescribeSourceRequest request, Instant now) throws IOException {
+        List<PlannedTable> tables = planTables(request.getPlan());
+        List<PlannedTable> located = planLocatedTables(request);
+        // One pass over the runs serves both.
+        var unused = sources.indexLogs(List.copyOf(Stream.concat(tables.stream(), located.stream())
+                .collect(Collectors.toMap(PlannedTable::id, table -> table, (first, second) -> first))
+                .values()));
         Map<TableId, Long> savedBytes = sources.sumSavedBytes(tables);
         Map<TableId, Double> weights = drawSample(savedBytes, SAMPLE_SIZE);
         SourceDescription.Builder description = SourceDescription.newBuilder();
@@ -69,7 +78,20 @@ public final class SourceDescriber {
                 .filter(table -> savedBytes.getOrDefault(table.id(), 0L) > 0
                         && table.parseDefinition().getColumnsCount() > 0)
                 .toList();
+        located.forEach(table -> sources.locateTable(table).ifPresent(description::addLocations));
         return description.addAllExpiredRows(findExpiredRows(examined, now)).build();
+    }
+
+    private List<PlannedTable> planLocatedTables(DescribeSourceRequest request) {
+        StagingPlan.Builder plan =
+                StagingPlan.newBuilder().setOnlySourceHostId(request.getPlan().getOnlySourceHostId());
+        KeyspaceStagingPlan.Builder keyspace = plan.addKeyspacesBuilder().setSourceKeyspace(SystemKeyspaces.AUTH);
+        request.getLocatedTableIdsList()
+                .forEach(id -> keyspace.addTableDefinitions(
+                        TableDefinition.newBuilder().setId(id).build().toByteString()));
+        return planTables(plan.build()).stream()
+                .filter(table -> !table.sourceRanges().isEmpty())
+                .toList();
     }
 
     /** Returns each table with the tokens that the saved node replicated, as if one disk got them all. */

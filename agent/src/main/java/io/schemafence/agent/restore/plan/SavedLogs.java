@@ -87,6 +87,17 @@ final class SavedLogs {
         return files == null ? 0 : files.totalBytes.get();
     }
 
+    /** Returns the indexes of the node's runs that have a file of an indexed table. */
+    List<Integer> findRunIndexes(HostId hostId, TableId tableId) {
+        IndexedNode node = nodes.get(hostId);
+        return node == null
+                ? List.of()
+                : requireNonNull(tables.get(tableId)).readList(node.index()).stream()
+                        .map(SpooledLogFile::getRunIndex)
+                        .distinct()
+                        .toList();
+    }
+
     /**
      * Returns the log that follows {@code baseEntry}, or nothing if no run has a record of its table.
      *

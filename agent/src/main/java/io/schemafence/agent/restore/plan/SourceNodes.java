@@ -14,9 +14,11 @@ import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.ExtentSpool;
+import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.NodeManifest;
+import io.schemafence.protocol.format.LogRun;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TokenRanges;
@@ -52,6 +54,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The saved nodes of a backup. Only the manifests of nodes that a table needs are read. Thread-safe. */
 public final class SourceNodes implements Closeable {
@@ -82,6 +85,9 @@ public final class SourceNodes implements Closeable {
             .asMap();
 
     private final SavedCoverageCache coverage;
+
+    /** For the nodes of which only some runs can hold the table that is read, the indexes of those. */
+    private final Map<HostId, Set<Integer>> selectedRuns = new ConcurrentHashMap<>();
 
     /** By keyspace, an index into the root manifest's ownership. */
     private final Map<String, Integer> ownershipIndexes = new HashMap<>();
@@ -258,6 +264,40 @@ public final class SourceNodes implements Closeable {
         return List.copyOf(results.values());
     }
 
+    /** Returns where the only source of {@code table} has it, or nothing if its manifest or a run that the table needs is damaged. */
+    public Optional<TableLocation> locateTable(PlannedTable table) {
+        HostId hostId = Iterables.getOnlyElement(table.sourceRanges().keySet());
+        TableEntries found = readEntries(List.of(table)).get(0);
+        return Optional.of(found)
+                .filter(entries -> entries.failures().isEmpty())
+                .map(entries -> TableLocation.newBuilder()
+                        .setSourceHostId(hostId.toBytes())
+                        .setTableId(table.id().toBytes())
+                        .addAllRunIndexes(logs.findRunIndexes(hostId, table.id()))
+                        .setEmpty(entries.entries().isEmpty())
+                        .build());
+    }
+
+    /** Returns {@code table} without the nodes that have nothing of it. From now on, this can read no other table. */
+    public PlannedTable applyLocations(PlannedTable table, List<TableLocation> locations) {
+        Map<HostId, ImmutableRangeSet<Long>> sources = new TreeMap<>(table.sourceRanges());
+        for (TableLocation location : locations) {
+            HostId hostId = HostId.fromBytes(location.getSourceHostId());
+            selectedRuns.put(hostId, Set.copyOf(location.getRunIndexesList()));
+            if (location.getEmpty()) {
+                sources.remove(hostId);
+            }
+        }
+        return new PlannedTable(
+                table.id(),
+                table.definition(),
+                table.sourceKeyspace(),
+                sources,
+                table.targetRanges(),
+                table.disks(),
+                table.skippedRanges());
+    }
+
     /** Returns the saved bytes of the table's secondary indexes for each byte of its own files. A damaged manifest adds nothing. */
     public double computeIndexRatio(PlannedTable table) {
         LongAdder indexBytes = new LongAdder();
@@ -368,13 +408,23 @@ public final class SourceNodes implements Closeable {
         Queue<SavedLogs.NodeRuns> nodes = new ConcurrentLinkedQueue<>();
         visitNodes(tables, (hostId, nodeTables) -> {
             if (manifestReferences.containsKey(hostId)) {
-                DamagedObjects.catchDamage(() -> nodes.add(new SavedLogs.NodeRuns(
-                                hostId, openManifest(hostId).getManifest().getLogRunsList(), nodeTables)))
+                DamagedObjects.catchDamage(
+                                () -> nodes.add(new SavedLogs.NodeRuns(hostId, listSelectedRuns(hostId), nodeTables)))
                         .ifPresent(damage -> damagedManifests.put(hostId, damage));
             }
         });
         nodes.stream().filter(node -> !node.runs().isEmpty()).forEach(logs::indexRuns);
         return damagedManifests;
+    }
+
+    /** Replaces each other run with an empty one, which keeps the indexes. */
+    private List<LogRun> listSelectedRuns(HostId hostId) {
+        List<LogRun> runs = openManifest(hostId).getManifest().getLogRunsList();
+        Set<Integer> selected = selectedRuns.get(hostId);
+        return IntStream.range(0, runs.size())
+                .mapToObj(index ->
+                        selected == null || selected.contains(index) ? runs.get(index) : LogRun.getDefaultInstance())
+                .toList();
     }
 
     private static Map<TableId, TableEntries> createResults(List<PlannedTable> tables) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.data.LoadRequests;
 import io.schemafence.manager.restore.node.TargetNodes;
@@ -16,10 +17,12 @@ import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.manager.restore.shuffle.ReaderAssignment;
 import io.schemafence.manager.restore.shuffle.ShufflePlanner;
 import io.schemafence.protocol.agent.AssignedRanges;
+import io.schemafence.protocol.agent.DescribeSourceRequest;
 import io.schemafence.protocol.agent.FreeSpace;
 import io.schemafence.protocol.agent.FreeSpaceRequest;
 import io.schemafence.protocol.agent.SizeRatios;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.ShufflePlan;
@@ -74,7 +77,12 @@ public final class ReplicaChecks {
     private final boolean dryRun;
     private final SourceSurvey survey;
 
-    /** Starts the description of the saved nodes, which goes on while the event loop runs. A dry run takes longer for a closer estimate. */
+    /**
+     * Starts the description of the saved nodes, which goes on while the event loop runs. A dry run takes longer for a closer estimate.
+     * If {@code findings} has a problem already, only {@link #locateTables} may be called.
+     *
+     * @param authTableIds the saved tables of {@code system_auth} to locate
+     */
     public ReplicaChecks(
             TargetNodes nodes,
             Findings findings,
@@ -82,6 +90,7 @@ public final class ReplicaChecks {
             RestorePlan plan,
             RootManifest root,
             SourceSelection selection,
+            List<ByteString> authTableIds,
             boolean dryRun,
             ProgressListener listener)
             throws InterruptedException {
@@ -91,18 +100,26 @@ public final class ReplicaChecks {
         this.plan = plan;
         this.dryRun = dryRun;
         requests = new LoadRequests(id, plan);
-        nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
-        StagingPlan template = StagingPlan.newBuilder()
-                .setRestoreId(id.value())
-                .setRootManifest(plan.getRootManifest())
+        boolean isValid = findings.getProblems().isEmpty();
+        if (isValid) {
+            nodes.watchKeyspaces(requests.listKeyspaces(), new Epoch(plan.getEpoch()));
+        }
+        DescribeSourceRequest template = DescribeSourceRequest.newBuilder()
+                .setPlan(StagingPlan.newBuilder().setRestoreId(id.value()).setRootManifest(plan.getRootManifest()))
+                .addAllLocatedTableIds(authTableIds)
                 .build();
         survey = new SourceSurvey(
                 nodes,
                 template,
                 root,
-                plan.getSchemaOnly() ? List.of() : listTables(plan, selection),
+                isValid && !plan.getSchemaOnly() ? listTables(plan, selection) : List.of(),
                 dryRun,
                 listener);
+    }
+
+    /** Returns where the saved nodes have the tables of {@code system_auth}. */
+    public CompletableFuture<List<TableLocation>> locateTables() {
+        return survey.getResult().thenApply(SourceSizes::getLocations);
     }
 
     /** Returns what each reachable node would load. */

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.manager.restore.ring.Ring;
 import io.schemafence.protocol.agent.SizeRatios;
 import io.schemafence.protocol.agent.SourceDescription;
+import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.format.KeyspaceOwnership;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
@@ -76,6 +77,7 @@ final class SourceSizes {
     private final Map<HostId, Long> downloadBytes = new TreeMap<>();
     private final Map<ByteString, SourceDescription.LogSort> largestLogSorts = new HashMap<>();
     private final Map<ByteString, DoubleSummaryStatistics> expiredFractions = new HashMap<>();
+    private final List<TableLocation> locations = new ArrayList<>();
     private final List<Group> groupOfTable = new ArrayList<>();
     private final List<Table> tables;
     private final long[] maxTableBytes;
@@ -144,6 +146,7 @@ final class SourceSizes {
                 sourceBytes.merge(source, bytes, Long::sum);
             }
         }
+        locations.addAll(description.getLocationsList());
         downloadBytes.put(source, description.getDownloadBytes());
         maxRestoredBytes = Math.max(maxRestoredBytes, description.getRestoredBytes());
         description
@@ -162,6 +165,10 @@ final class SourceSizes {
     /** Returns the bytes of the restored tables on each saved node, and 0 for each role copy. */
     Map<HostId, Long> getSourceBytes() {
         return sourceBytes;
+    }
+
+    List<TableLocation> getLocations() {
+        return locations;
     }
 
     Map<HostId, Long> getDownloadBytes() {

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.protocol.agent.DescribeSourceRequest;
@@ -17,6 +18,7 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +44,7 @@ final class SourceSurvey {
     private final Map<TableId, ByteString> outlines = new HashMap<>();
     private final Queue<HostId> remainingSources;
     private final TargetNodes nodes;
-    private final StagingPlan template;
+    private final DescribeSourceRequest template;
     private final SourceSizes sizes;
     private final ReplicaChecks.ProgressListener listener;
     private final int sourceCount;
@@ -57,7 +59,7 @@ final class SourceSurvey {
      */
     SourceSurvey(
             TargetNodes nodes,
-            StagingPlan template,
+            DescribeSourceRequest template,
             RootManifest root,
             List<SourceSizes.Table> tables,
             boolean thorough,
@@ -71,7 +73,11 @@ final class SourceSurvey {
         tables.forEach(table -> outlines.put(table.getId(), outlineTable(table.definition())));
         sizes = new SourceSizes(
                 root, ImmutableList.copyOf(Iterables.concat(tablesByKeyspace.values())), nodes.getRing());
-        remainingSources = new ArrayDeque<>(sizes.uniteSavedRanges().keySet());
+        remainingSources = new ArrayDeque<>(Sets.union(
+                sizes.uniteSavedRanges().keySet(),
+                template.getLocatedTableIdsCount() == 0
+                        ? Set.of()
+                        : sizes.getSavedRanges(SystemKeyspaces.AUTH).keySet()));
         sourceCount = remainingSources.size();
         tablesByKeyspace.forEach((keyspace, members) -> {
             List<HostId> replicas = List.copyOf(sizes.getSavedRanges(keyspace).keySet());
@@ -124,7 +130,7 @@ final class SourceSurvey {
     }
 
     private DescribeSourceRequest createRequest(HostId source) {
-        StagingPlan.Builder plan = template.toBuilder().setOnlySourceHostId(source.toBytes());
+        StagingPlan.Builder plan = template.getPlan().toBuilder().setOnlySourceHostId(source.toBytes());
         Set<TableId> examined = examinedTables.get(source);
         tablesByKeyspace.forEach((keyspace, tables) -> plan.addKeyspacesBuilder()
                 .setSourceKeyspace(keyspace)
@@ -133,7 +139,7 @@ final class SourceSurvey {
                         table -> examined.contains(table.getId())
                                 ? table.definition().toByteString()
                                 : requireNonNull(outlines.get(table.getId())))));
-        return DescribeSourceRequest.newBuilder().setPlan(plan).build();
+        return template.toBuilder().setPlan(plan).build();
     }
 
     /** Returns what the size of a table depends on. Whole definitions would be megabytes for each saved node. */
