@@ -1,5 +1,7 @@
 package io.schemafence.agent.restore.plan;
 
+import io.schemafence.protocol.agent.TableLocation;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableRangeSet;
@@ -170,6 +172,31 @@ class SavedLogsTest {
         assertUnreadableBefore(56, "manifest");
     }
 
+    @Test
+    void locationLetsAnotherAgentReadOnlyTheRunsOfItsTable() {
+        manifest.getLogRunsBuilder(1).setIndex(writeSegment("run-1", 1, index -> DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG)));
+        PlannedTable table = readTables().get(1).table();
+        TableLocation location = openSources().locateTable(table).orElseThrow();
+        SourceNodes other = openSources();
+        readCount.set(0);
+
+        SourceNodes.TableEntries entries = other.readEntries(List.of(other.applyLocations(table, List.of(location)))).get(0);
+
+        assertThat(listFileSizes(entries)).containsExactly(1L, 3L, 4L, 5L, 6L);
+        assertThat(readCount).hasValue(2 * (RUN_COUNT - 1));
+    }
+
+    @Test
+    void nodeIsLeftOutOnlyIfItIsKnownToHaveNothing() {
+        List<SourceNodes.TableEntries> tables = readTables();
+        store.delete(List.of("run-1"));
+        SourceNodes sources = openSources();
+
+        assertThat(sources.locateTable(tables.get(0).table())).isEmpty();
+        TableLocation location = sources.locateTable(tables.get(55).table()).orElseThrow();
+        assertThat(sources.applyLocations(tables.get(55).table(), List.of(location)).sourceRanges()).isEmpty();
+    }
+
     private void assertUnreadableBefore(int position, String damagedKey) {
         List<SourceNodes.TableEntries> tables = readTables();
         assertThat(tables.subList(0, position)).allSatisfy(table -> {
@@ -190,12 +217,13 @@ class SavedLogsTest {
         return sizes;
     }
 
-    private List<SourceNodes.TableEntries> readTables() {
+    private SourceNodes openSources() {
         RootManifest.Builder root = RootManifest.newBuilder();
-        root.addNodesBuilder()
-                .setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build()))
-                .getNodeBuilder()
-                .setHostId(HOST.toBytes());
+        root.addNodesBuilder().setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build())).getNodeBuilder().setHostId(HOST.toBytes());
+        return resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
+    }
+
+    private List<SourceNodes.TableEntries> readTables() {
         ImmutableRangeSet<Long> ring = TokenRanges.WHOLE_RING;
         List<PlannedTable> tables = IntStream.range(0, TABLE_COUNT)
                 .mapToObj(index -> PlannedTable.create(
@@ -208,8 +236,7 @@ class SavedLogsTest {
                         ring,
                         List.of(new TargetDisk(0, ring))))
                 .toList();
-        SourceNodes sources =
-                resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
+        SourceNodes sources = openSources();
         List<List<PlannedTable>> groups = sources.groupTables(tables);
         assertThat(groups).hasSizeGreaterThan(1);
         return groups.stream()

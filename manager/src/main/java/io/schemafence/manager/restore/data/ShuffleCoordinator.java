@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore.data;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -42,6 +44,7 @@ final class ShuffleCoordinator {
     private final Map<HostId, Duration> exclusionEndTimes = new HashMap<>();
     private final Multiset<HostId> exclusionCounts = HashMultiset.create();
     private final Map<HostId, Long> sourceBytes = new HashMap<>();
+    private final Set<HostId> closedNodes;
     private final TargetNodes nodes;
     private final EventLoop loop;
     private final RestorePlan plan;
@@ -66,6 +69,9 @@ final class ShuffleCoordinator {
         this.plan = plan;
         loop = nodes.getLoop();
         startTime = loop.getTime();
+        closedNodes = plan.getShuffle().getClosedHostIdsList().stream()
+                .map(HostId::fromBytes)
+                .collect(toSet());
         plan.getShuffle().getSourceBytesMap().forEach((hostId, bytes) -> sourceBytes.put(HostId.parse(hostId), bytes));
     }
 
@@ -137,7 +143,7 @@ final class ShuffleCoordinator {
     }
 
     private boolean hasFailed(HostId hostId, NodeLoader loader, Duration duration) {
-        return exclusionEndTimes.containsKey(hostId) || loader.hasFailedFor(duration);
+        return closedNodes.contains(hostId) || exclusionEndTimes.containsKey(hostId) || loader.hasFailedFor(duration);
     }
 
     private void excludeFailedReaders(Map<HostId, NodeLoader> loaders) {
@@ -146,6 +152,8 @@ final class ShuffleCoordinator {
         loaders.forEach((hostId, loader) -> loader.getFailedReaders().stream()
                 .filter(reader ->
                         loaders.containsKey(reader) && loaders.get(reader).hasSchedule())
+                // A node that the others cannot reach is more likely cut off than its readers are.
+                .filter(reader -> !exclusionEndTimes.containsKey(hostId))
                 .filter(reader -> !complaintTimes.containsKey(hostId) && !exclusionEndTimes.containsKey(reader))
                 .findFirst()
                 .ifPresent(reader -> {

@@ -3,6 +3,7 @@ package io.schemafence.manager.restore.estimate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -297,13 +298,22 @@ public final class ReplicaChecks {
                 sizes.getSourceBytes(),
                 sizes.uniteSavedRanges().values(),
                 capacityBytes);
-        Optional<String> problem = shuffle.isEmpty()
-                ? Optional.of("a node has too little free disk to hold rows for the others")
-                : PeerCheck.findProblem(nodes, id, datacenters);
-        problem.ifPresent(cause -> findings.addWarning(
-                "Each node reads all saved replicas of its ranges itself, which takes several times as long, because "
-                        + cause));
-        return shuffle.filter(unused -> problem.isEmpty());
+        PeerCheck peers = shuffle.isEmpty()
+                ? new PeerCheck(Set.of(), Optional.of("a node has too little free disk to hold rows for the others"))
+                : PeerCheck.checkPeers(nodes, id, datacenters);
+        if (peers.problem().isPresent()) {
+            findings.addWarning(
+                    "Each node reads all saved replicas of its ranges itself, which takes several times as long, because "
+                            + peers.problem().get());
+            return Optional.empty();
+        }
+        if (!peers.closedNodes().isEmpty()) {
+            findings.addWarning("Other agents read for the nodes " + nodes.describeAddresses(peers.closedNodes())
+                    + ", whose agent.peer_port is closed");
+        }
+        return shuffle.map(planned -> planned.toBuilder()
+                .addAllClosedHostIds(Iterables.transform(peers.closedNodes(), HostId::toBytes))
+                .build());
     }
 
     private void checkFreeSpace(Node node, long logSortBytes) {
