@@ -17,8 +17,8 @@ import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
-import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.LogRun;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.format.TokenRanges;
@@ -266,7 +266,7 @@ public final class SourceNodes implements Closeable {
 
     /** Returns where the only source of {@code table} has it, or nothing if its manifest or a run that the table needs is damaged. */
     public Optional<TableLocation> locateTable(PlannedTable table) {
-        HostId hostId = Iterables.getOnlyElement(table.sourceRanges().keySet());
+        HostId hostId = table.sourceRanges().keySet().iterator().next();
         TableEntries found = readEntries(List.of(table)).get(0);
         return Optional.of(found)
                 .filter(entries -> entries.failures().isEmpty())

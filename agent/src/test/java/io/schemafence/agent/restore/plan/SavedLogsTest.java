@@ -1,7 +1,5 @@
 package io.schemafence.agent.restore.plan;
 
-import io.schemafence.protocol.agent.TableLocation;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableRangeSet;
@@ -11,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.ExtentSpool;
 import io.schemafence.agent.restore.stream.SavedFile;
+import io.schemafence.protocol.agent.TableLocation;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.Extent;
@@ -174,13 +173,16 @@ class SavedLogsTest {
 
     @Test
     void locationLetsAnotherAgentReadOnlyTheRunsOfItsTable() {
-        manifest.getLogRunsBuilder(1).setIndex(writeSegment("run-1", 1, index -> DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG)));
+        manifest.getLogRunsBuilder(1)
+                .setIndex(
+                        writeSegment("run-1", 1, index -> DataEntry.newBuilder().setKind(DataEntry.Kind.MUTATION_LOG)));
         PlannedTable table = readTables().get(1).table();
         TableLocation location = openSources().locateTable(table).orElseThrow();
         SourceNodes other = openSources();
         readCount.set(0);
 
-        SourceNodes.TableEntries entries = other.readEntries(List.of(other.applyLocations(table, List.of(location)))).get(0);
+        SourceNodes.TableEntries entries = other.readEntries(List.of(other.applyLocations(table, List.of(location))))
+                .get(0);
 
         assertThat(listFileSizes(entries)).containsExactly(1L, 3L, 4L, 5L, 6L);
         assertThat(readCount).hasValue(2 * (RUN_COUNT - 1));
@@ -194,7 +196,9 @@ class SavedLogsTest {
 
         assertThat(sources.locateTable(tables.get(0).table())).isEmpty();
         TableLocation location = sources.locateTable(tables.get(55).table()).orElseThrow();
-        assertThat(sources.applyLocations(tables.get(55).table(), List.of(location)).sourceRanges()).isEmpty();
+        assertThat(sources.applyLocations(tables.get(55).table(), List.of(location))
+                        .sourceRanges())
+                .isEmpty();
     }
 
     private void assertUnreadableBefore(int position, String damagedKey) {
@@ -219,7 +223,10 @@ class SavedLogsTest {
 
     private SourceNodes openSources() {
         RootManifest.Builder root = RootManifest.newBuilder();
-        root.addNodesBuilder().setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build())).getNodeBuilder().setHostId(HOST.toBytes());
+        root.addNodesBuilder()
+                .setManifest(Blobs.writeMessage(store, () -> "manifest", manifest.build()))
+                .getNodeBuilder()
+                .setHostId(HOST.toBytes());
         return resources.register(new SourceNodes(store, root.build(), ForkJoinPool.commonPool(), directory));
     }
 
