@@ -15,6 +15,10 @@ public final class Confirmation {
             description = "Do not ask for confirmation. Required to destroy data without a terminal.")
     boolean confirmed;
 
+    public boolean isConfirmed() {
+        return confirmed;
+    }
+
     /** Returns whether a command that scripts may run without {@code --yes} must {@link #askUser}. */
     public boolean needsOptionalPrompt() {
         // bin/schemafence sets the property if stdin and stderr are terminals; stdout may be a pipe.

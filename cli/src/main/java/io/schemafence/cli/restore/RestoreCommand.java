@@ -9,6 +9,7 @@ import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.SelectionOptions;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.config.Quantities;
+import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.JsonTrees;
 import io.schemafence.cli.output.ProgressLine;
 import io.schemafence.manager.restore.PlanningView;
@@ -94,11 +95,7 @@ final class RestoreCommand extends Subcommand {
         ObjectNode body = createRequestBody();
         ManagerClient client = getClient();
         if (dryRun || (flags.replace && confirmation.needsPrompt("restore --replace"))) {
-            JsonNode plan = sendRequest(
-                    client,
-                    body.deepCopy()
-                            .put("dry_run", true)
-                            .put("id", RestoreId.generate().value()));
+            JsonNode plan = requestPlan(client, body);
             if (dryRun || !plan.path("problems").isEmpty()) {
                 getOutput()
                         .printResult(
@@ -109,6 +106,9 @@ final class RestoreCommand extends Subcommand {
             confirmation.askUser(getOutput(), "Drop and restore the tables whose action is 'replace'?");
             // A newer backup may have become 'latest' while the user read the plan.
             body.set("backup", plan.path("backup_id"));
+        }
+        if (flags.roles && !flags.replace && !confirmation.isConfirmed()) {
+            confirmPasswords(client, body);
         }
         RestoreId id = RestoreId.generate();
         JsonNode restore = sendRequest(client, body.put("id", id.value()));
@@ -124,6 +124,27 @@ final class RestoreCommand extends Subcommand {
                         .contains(restore.path("status").asText())
                 ? ExitCode.SUCCESS
                 : ExitCode.FAILURE;
+    }
+
+    /** Asks only if an existing role would get another password. The start reports any problem of the plan. */
+    private void confirmPasswords(ManagerClient client, ObjectNode body) throws IOException, InterruptedException {
+        JsonNode plan = requestPlan(client, body);
+        if (!plan.path("changed_passwords").isEmpty()) {
+            String roles = Formats.formatValue(plan.path("changed_passwords"));
+            if (confirmation.needsPrompt("restore --roles, which replaces the passwords of the roles " + roles + ",")) {
+                confirmation.askUser(
+                        getOutput(), "Replace the passwords of the roles " + roles + " with the backup's?");
+            }
+            body.set("backup", plan.path("backup_id"));
+        }
+    }
+
+    private JsonNode requestPlan(ManagerClient client, ObjectNode body) throws InterruptedException {
+        return sendRequest(
+                client,
+                body.deepCopy()
+                        .put("dry_run", true)
+                        .put("id", RestoreId.generate().value()));
     }
 
     /** Repeats the request for as long as the manager plans. It stops planning if this command ends. */

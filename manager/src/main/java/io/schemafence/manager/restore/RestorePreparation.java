@@ -59,6 +59,7 @@ import io.schemafence.repository.verify.BackupDamage;
 import io.schemafence.repository.verify.CopyScanner;
 import io.schemafence.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,6 +75,7 @@ final class RestorePreparation {
     record Result(PreparedRestore restore, RestorePreview preview) {}
 
     private final Findings findings = new Findings();
+    private final List<String> changedPasswords = new ArrayList<>();
     private final Planning planning;
     private final RestoreId id;
     private final RestoreRequest request;
@@ -157,12 +159,7 @@ final class RestorePreparation {
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
         plan = addGrants(
-                plan,
-                LoopFutures.awaitResult(nodes.getLoop(), savedGrants),
-                grantReader,
-                source,
-                otherRestores,
-                dryRun);
+                plan, LoopFutures.awaitResult(nodes.getLoop(), savedGrants), grantReader, source, otherRestores);
         return new Result(
                 new PreparedRestore(
                         id,
@@ -180,7 +177,7 @@ final class RestorePreparation {
                                 .sum(),
                         view.getStates(),
                         findings.getWarnings()),
-                RestorePreview.describePlan(root, plan, replicas.nodes(), keptGrants, findings));
+                RestorePreview.describePlan(root, plan, replicas.nodes(), keptGrants, changedPasswords, findings));
     }
 
     private RestorePlan addGrants(
@@ -188,19 +185,23 @@ final class RestorePreparation {
             Grants savedGrants,
             SavedGrants grantReader,
             RestoreSource source,
-            List<RestoreEntry> otherRestores,
-            boolean dryRun)
+            List<RestoreEntry> otherRestores)
             throws InterruptedException {
-        Grants.Builder grants = savedGrants.toBuilder();
-        if (request.hasOption(RestoreOption.ROLES)) {
-            grants.putAllDatacenterRenames(request.datacenters());
-            if (!plan.getSchemaOnly() && !dryRun) {
-                grants.addAllRoles(grantReader.readRoleNames(id, source));
-            }
+        if (!request.hasOption(RestoreOption.ROLES)) {
+            return plan.toBuilder().setSavedGrants(savedGrants).build();
         }
-        RestorePlan.Builder builder = plan.toBuilder().setSavedGrants(grants);
-        if (grants.getRolesCount() > 0 && findings.getProblems().isEmpty()) {
-            builder.setOtherGuards(readOtherGuards(otherRestores));
+        Grants savedRoles = grantReader.readRoles(id, source);
+        RestorePlan.Builder builder = plan.toBuilder()
+                .setSavedGrants(savedGrants.toBuilder()
+                        .putAllDatacenterRenames(request.datacenters())
+                        .addAllRoles(savedRoles.getRolesList()));
+        if (savedRoles.getRolesCount() > 0 && findings.getProblems().isEmpty()) {
+            Grants currentRoles = new GrantClient(nodes, schema).readRoles();
+            builder.setOtherGuards(addRunningGuards(currentRoles.getGuard(), otherRestores));
+            changedPasswords.addAll(SavedGrants.findChangedPasswords(savedRoles, currentRoles));
+        }
+        if (!changedPasswords.isEmpty()) {
+            findings.addWarning("The backup's passwords replace those of the existing roles " + changedPasswords);
         }
         return builder.build();
     }
@@ -382,9 +383,9 @@ final class RestorePreparation {
         }
     }
 
-    /** Returns the resources that {@code otherRestores} or their fill records guard, with a node's current timestamp. */
-    private GrantGuard readOtherGuards(List<RestoreEntry> otherRestores) throws InterruptedException {
-        GrantGuard.Builder guards = new GrantClient(nodes, schema).readRoles().getGuard().toBuilder();
+    /** Adds the resources that the running ones of {@code otherRestores} guard to the {@code written} guards. */
+    private static GrantGuard addRunningGuards(GrantGuard written, List<RestoreEntry> otherRestores) {
+        GrantGuard.Builder guards = written.toBuilder();
         // A running restore may have chosen its timestamp, and not yet written its guard.
         otherRestores.stream()
                 .filter(RestoreEntry::isRunning)

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * What a restore would do.
  *
  * @param grants those that the tables have afterwards, for the roles that exist then
+ * @param changedPasswords the existing roles that get the backup's password
  * @param problems why it would be refused; empty if it can start
  * @param sourceTokens by source host ID, the {@code initial_token} values that an own-files restore needs
  */
@@ -28,6 +29,7 @@ public record RestorePreview(
         List<Table> tables,
         List<ReplicaChecks.Node> nodes,
         List<Grant> grants,
+        List<String> changedPasswords,
         List<String> problems,
         List<String> warnings,
         Map<String, List<String>> sourceTokens) {
@@ -39,7 +41,12 @@ public record RestorePreview(
     public record Grant(String role, String resource, List<String> permissions) {}
 
     static RestorePreview describePlan(
-            RootManifest root, RestorePlan plan, List<ReplicaChecks.Node> nodes, Grants keptGrants, Findings findings) {
+            RootManifest root,
+            RestorePlan plan,
+            List<ReplicaChecks.Node> nodes,
+            Grants keptGrants,
+            List<String> changedPasswords,
+            Findings findings) {
         List<Table> tables = new ArrayList<>();
         for (TablePlan table : plan.getTablesList()) {
             tables.add(new Table(
@@ -68,6 +75,7 @@ public record RestorePreview(
                                 grant.getResource(),
                                 grant.getPermissionsList().stream().sorted().toList()))
                         .toList(),
+                changedPasswords,
                 findings.getProblems(),
                 findings.getWarnings(),
                 tokens);

@@ -24,6 +24,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.PasswordVersion;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.RootManifests;
 import java.util.Iterator;
@@ -84,18 +85,32 @@ final class SavedGrants {
                 .thenApply(mapping::mapGrants);
     }
 
-    List<String> readRoleNames(RestoreId id, RestoreSource source) throws InterruptedException {
+    /** Returns the names and passwords of the saved roles. */
+    Grants readRoles(RestoreId id, RestoreSource source) throws InterruptedException {
         Optional<TableDefinition> table = new SchemaIndex(source.schema()).findTable(ROLES_TABLE);
         if (table.isEmpty()) {
-            return List.of();
+            return Grants.getDefaultInstance();
         }
         ReadSavedGrantsRequest request =
                 LoopFutures.awaitResult(nodes.getLoop(), createRequest(id, source, table.get(), List.of()));
         return LoopFutures.awaitResult(
-                        nodes.getLoop(),
-                        nodes.retryCall(() -> readOnce(
-                                request, "A role that the target has dropped stays absent, and cannot be named: ")))
-                .getRolesList();
+                nodes.getLoop(),
+                nodes.retryCall(() ->
+                        readOnce(request, "A role that the target has dropped stays absent, and cannot be named: ")));
+    }
+
+    /** Returns the {@code current} roles whose password a merge of the {@code saved} ones replaces. Two defaults both have the time 0. */
+    static List<String> findChangedPasswords(Grants saved, Grants current) {
+        return current.getRolesList().stream()
+                .filter(saved::containsPasswords)
+                .filter(role -> {
+                    PasswordVersion password = saved.getPasswordsOrThrow(role);
+                    PasswordVersion present = current.getPasswordsOrDefault(role, PasswordVersion.getDefaultInstance());
+                    return password.getTimestampMicros() > present.getTimestampMicros()
+                            && !password.getDigest().equals(present.getDigest());
+                })
+                .sorted()
+                .toList();
     }
 
     private CompletableFuture<ReadSavedGrantsRequest> createRequest(

@@ -567,6 +567,7 @@ components:
         tables: {type: array, items: {$ref: "#/components/schemas/RestoreTable"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/RestoreNode"}}
         grants: {type: array, items: {$ref: "#/components/schemas/RestoreGrant"}}
+        changed_passwords: {$ref: "#/components/schemas/Strings"}
         problems: {$ref: "#/components/schemas/Strings"}
         warnings: {$ref: "#/components/schemas/Strings"}
         source_tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}

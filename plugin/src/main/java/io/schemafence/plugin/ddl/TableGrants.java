@@ -27,7 +27,15 @@ final class TableGrants {
     static Grants readGrants(ReadGrantsRequest request) {
         Grants.Builder grants = Grants.newBuilder();
         if (request.getListRoles()) {
-            executeQuery("SELECT role FROM system_auth.roles").forEach(row -> grants.addRoles(row.getString("role")));
+            for (UntypedResultSet.Row row : executeQuery(
+                    "SELECT role, salted_hash, writetime(salted_hash) AS written FROM system_auth.roles")) {
+                grants.addRoles(row.getString("role"));
+                if (row.has("salted_hash")) {
+                    grants.putPasswords(
+                            row.getString("role"),
+                            PasswordVersions.describePassword(row.getBytes("salted_hash"), row.getLong("written")));
+                }
+            }
         }
         if (!isAuthorizationEnabled()) {
             return grants.build();

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.worker;
 
 import com.google.common.base.Splitter;
+import io.schemafence.plugin.ddl.PasswordVersions;
 import io.schemafence.plugin.schema.TypeConverter;
 import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
@@ -38,7 +39,7 @@ final class GrantDecoder {
                                 partition.partitionKey().getKey());
                         RowIterator rows = UnfilteredRowIterators.filter(partition, FBUtilities.nowInSeconds());
                         if (request.getTable().getName().equals("roles")) {
-                            rows.forEachRemaining(row -> grants.addRoles(role));
+                            rows.forEachRemaining(row -> addRole(grants, role, row));
                         }
                         while (rows.hasNext()) {
                             Grants.Grant grant = decodeRow(role, rows.next());
@@ -49,6 +50,15 @@ final class GrantDecoder {
                     });
         }
         return grants.build();
+    }
+
+    private static void addRole(Grants.Builder grants, String role, Row row) {
+        grants.addRoles(role);
+        for (Cell<?> cell : row.cells()) {
+            if (cell.column().name.toString().equals("salted_hash")) {
+                grants.putPasswords(role, PasswordVersions.describePassword(cell.buffer(), cell.timestamp()));
+            }
+        }
     }
 
     /** The only other column is the set of permissions, whose elements are the paths of its cells. */

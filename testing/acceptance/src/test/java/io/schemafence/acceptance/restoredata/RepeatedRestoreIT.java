@@ -81,6 +81,9 @@ class RepeatedRestoreIT {
             Stream.concat(TABLES.stream(), Stream.of("counts"))
                     .forEach(table ->
                             EXPECTED_ROWS.put(table, TableRows.readRows(source, "SELECT * FROM shop." + table)));
+            writePassword(source, "operator", "saved", 2000);
+            writePassword(source, "rotated", "saved", 1000);
+            writePassword(source, "absent", "saved", 1000);
             backupId = Restores.backUpKeyspace(source, "shop");
             source.runJson("rate-limit", "1KiB/s");
             String lastTable = Collections.max(
@@ -222,6 +225,28 @@ class RepeatedRestoreIT {
     }
 
     @Test
+    void rolesNeedConfirmationOnlyIfAnExistingOneWouldGetAnotherPassword() {
+        writePassword(target, "operator", "current", 1000);
+        writePassword(target, "rotated", "current", 2000);
+        String[] arguments = {"restore", backupId, "--include", "system_auth.*", "--roles"};
+
+        assertThat(target.runJson(ObjectArrays.concat(arguments, "--dry-run"))
+                        .get("changed_passwords")
+                        .toString())
+                .isEqualTo("[\"operator\"]");
+        assertThat(target.runCli(ObjectArrays.concat(arguments, "--json")).stdout())
+                .contains("confirmation_required", "operator");
+        assertThat(readPassword("operator")).isEqualTo("current");
+        assertThat(target.runJson(ObjectArrays.concat(arguments, "--yes"))
+                        .get("warnings")
+                        .toString())
+                .contains("[operator]");
+        assertThat(Stream.of("operator", "rotated", "absent").map(RepeatedRestoreIT::readPassword))
+                .containsExactly("saved", "current", "saved");
+        target.runJson(arguments);
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE)
     void adoptionLiftsTheLostClustersRateLimit() {
         target.runJson("repository", "adopt", "--yes");
@@ -271,6 +296,20 @@ class RepeatedRestoreIT {
             target.runJson("cancel", restoreId);
             Restores.awaitRelease(target, restoreId);
         }
+    }
+
+    private static void writePassword(TestCluster cluster, String role, String saltedHash, long timestampMicros) {
+        cluster.executeCql(
+                "INSERT INTO system_auth.roles (role, can_login, is_superuser, salted_hash) VALUES (?, true, false, ?) USING TIMESTAMP ?",
+                role,
+                saltedHash,
+                timestampMicros);
+    }
+
+    private static String readPassword(String role) {
+        return target.executeCql("SELECT salted_hash FROM system_auth.roles WHERE role = ?", role)
+                .one()
+                .getString(0);
     }
 
     private static long readKeptBytes() {
