@@ -42,6 +42,7 @@ final class SourceSurvey {
     private final SetMultimap<HostId, TableId> examinedTables = HashMultimap.create();
     private final Map<String, List<SourceSizes.Table>> tablesByKeyspace = new LinkedHashMap<>();
     private final Map<TableId, ByteString> outlines = new HashMap<>();
+    private final Map<HostId, Throwable> refusals = new LinkedHashMap<>();
     private final Queue<HostId> remainingSources;
     private final TargetNodes nodes;
     private final DescribeSourceRequest template;
@@ -118,15 +119,24 @@ final class SourceSurvey {
         }
     }
 
+    /** One agent alone may lack a key or credentials, so only a refusal by all of them is final. */
     private CompletableFuture<SourceDescription> callNextAgent(HostId source) {
-        Set<HostId> available = nodes.getAvailableNodes();
-        if (available.isEmpty()) {
-            return CompletableFuture.failedFuture(
-                    new AgentException(AgentException.Kind.NO_ANSWER, "No node is reachable" + nodes.describeErrors()));
+        List<HostId> candidates = List.copyOf(Sets.difference(nodes.getAvailableNodes(), refusals.keySet()));
+        if (candidates.isEmpty()) {
+            return CompletableFuture.failedFuture(refusals.values().stream()
+                    .findFirst()
+                    .orElseGet(() -> new AgentException(
+                            AgentException.Kind.NO_ANSWER, "No node is reachable" + nodes.describeErrors())));
         }
-        return nodes.callNode(
-                List.copyOf(available).get(callCount++ % available.size()),
-                endpoint -> nodes.getAgents().describeSource(endpoint, createRequest(source)));
+        HostId hostId = candidates.get(callCount++ % candidates.size());
+        return nodes.callNode(hostId, endpoint -> nodes.getAgents().describeSource(endpoint, createRequest(source)))
+                .exceptionallyCompose(failure -> {
+                    if (failure instanceof AgentException e && e.getKind().isPermanent()) {
+                        refusals.put(hostId, failure);
+                        return callNextAgent(source);
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
     }
 
     private DescribeSourceRequest createRequest(HostId source) {
