@@ -51,3 +51,7 @@ readers, so each target gets only one replaced in 30 s.
 
 **Saved bytes are not fragment bytes.** Fragments use LZ4, and a table may have used Zstd. With uneven slices and the pack cache, the
 window takes only a quarter of a reader's spare disk.
+
+**Small slices are expensive.** We expected a table of 60 MB in slices for a disk of 300 MiB to read under 1.75 times its bytes. It
+requested 2.7 times, more than the 2 that the direct path needs by calculation, because each slice reads the extents of 16 MiB at its ends again. That cost is constant,
+so it is a few percent for the slices of gigabytes that a real disk gives. One small disk also slices the table for every datacenter.

@@ -94,7 +94,15 @@ class ShuffleScheduleIT {
     }
 
     @Test
-    void eachDatacenterReadsEachSavedNodeOnceAndASmallDiskGetsSlices() {
+    void datacenterWithoutReplicasReadsNothingAndLimitsNoBatch() {
+        JsonNode restore = target.runJson("restore", backupId, "--rename", "shop=whole", "--replication", "east=2");
+
+        assertThat(restore.get("downloaded_bytes").asLong()).isCloseTo(2 * TABLE_BYTES, withinPercentage(10));
+        assertRows("whole");
+    }
+
+    @Test
+    void bothDatacentersGetATableInSlicesIfOneDiskIsSmall() {
         String restoreId = Restores.startRestore(
                 target,
                 backupId,
@@ -111,9 +119,9 @@ class ShuffleScheduleIT {
 
         Restores.assertCompleted(restore);
         assertThat(plan.getBatchesList()).anyMatch(batch -> batch.getSliceCount() > 3);
-        // Each slice reads the extents at its ends again. Without the shuffle, each of the four nodes reads both
-        // replicas.
-        assertThat(restore.get("downloaded_bytes").asLong()).isBetween(4 * TABLE_BYTES * 9 / 10, 7 * TABLE_BYTES);
+        // Each datacenter reads each of the two saved nodes, and each slice the extents of 16 MiB at its ends again.
+        assertThat(restore.get("downloaded_bytes").asLong())
+                .isBetween(4 * TABLE_BYTES * 9 / 10, 4 * (TABLE_BYTES + plan.getBatchesCount() * (32L << 20)));
         assertRows("sliced");
         target.executeDdl("DROP KEYSPACE sliced");
     }
