@@ -64,3 +64,16 @@ checks starts it (c79c421c), at the cost of one round trip.
 
 The loop that repeats the request lies inside the client's count of managers. Outside it, two managers that each fail after a while would
 be asked in turn for ever.
+
+## A second reader of every manifest
+
+Reading the code after the first landing showed that one agent still read the saved grants from every run of every saved node, one node
+after the other, under a timeout of a minute. `system_auth` is in the log like any table, and with virtual nodes every node owns some of it.
+At 50 runs a node that is 6,000 requests on eight threads, 15 s at 20 ms each, and over the timeout at 1,000 nodes (calculated).
+
+Dividing the ring among agents was rejected: a contiguous 1/120 of it overlaps about 18 saved nodes. Instead each description names the
+runs that hold the two tables, from the pass that it makes anyway. The agent then skips the nodes that have nothing, and all other runs. A node
+with damage gets no location, so it is read in full and the damage is found again.
+
+**It broke a test:** a restore of the schema alone now needed descriptions, and one agent with an outdated key refused it. A saved node
+is now described by the next agent, until all have refused.
