@@ -25,6 +25,7 @@ import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.partitions.PartitionIterator;
 import org.apache.cassandra.db.partitions.UnfilteredPartitionIterators;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.service.ClientState;
 import org.apache.cassandra.service.StorageService;
@@ -52,27 +53,36 @@ final class DistributedLog {
 
     private DistributedLog() {}
 
-    /** Returns the highest epoch that a majority of {@code members} has, which is 0 for an empty log. */
+    /** The rows of one member, and the epoch that it had applied when it sent them. */
+    private record Answer(UntypedResultSet rows, long appliedEpoch) {}
+
+    /**
+     * Returns the highest epoch that a majority of {@code members} has stored or applied, or 0 if none of them has a row. A
+     * crash can cost a member rows of the entries that it has applied, and a former member still answers with what it has left.
+     */
     static long readHighestEpoch(Set<InetAddressAndPort> members, Duration timeout) throws InterruptedException {
-        Predicate<List<UntypedResultSet>> isMajority = results -> results.size() > members.size() / 2;
-        List<UntypedResultSet> results =
-                queryMembers(members, SELECT_HIGHEST_EPOCH, QueryOptions.DEFAULT, timeout, isMajority);
+        Predicate<List<Answer>> isMajority = results -> results.size() > members.size() / 2;
+        List<Answer> results = queryMembers(members, SELECT_HIGHEST_EPOCH, QueryOptions.DEFAULT, timeout, isMajority);
         if (!isMajority.test(results)) {
             throw new PluginException(
                     CallStatus.Code.UNAVAILABLE,
                     "No CMS quorum: " + results.size() + " of " + members.size() + " members answered");
         }
-        return results.stream()
+        long storedEpoch = results.stream()
+                .map(Answer::rows)
                 .mapToLong(rows -> rows.isEmpty() ? 0 : rows.one().getLong("epoch"))
                 .max()
                 .orElseThrow();
+        return storedEpoch == 0
+                ? 0
+                : results.stream().mapToLong(Answer::appliedEpoch).reduce(storedEpoch, Math::max);
     }
 
     /** Returns empty if no member that has the entry answers within {@code timeout}. */
     static Optional<LoggedEntry> findEntry(Set<InetAddressAndPort> members, long epoch, Duration timeout)
             throws InterruptedException {
         QueryOptions options = QueryOptions.forInternalCalls(List.of(ByteBufferUtil.bytes(epoch)));
-        Predicate<UntypedResultSet> hasRow = rows -> !rows.isEmpty();
+        Predicate<Answer> hasRow = answer -> !answer.rows().isEmpty();
         return queryMembers(
                         members,
                         SELECT_ENTRY,
@@ -82,7 +92,7 @@ final class DistributedLog {
                 .stream()
                 .filter(hasRow)
                 .findFirst()
-                .map(UntypedResultSet::one)
+                .map(answer -> answer.rows().one())
                 .map(row -> new LoggedEntry(
                         row.getLong("entry_id"),
                         epoch,
@@ -102,12 +112,12 @@ final class DistributedLog {
 
     /** Returns the results so far once they satisfy {@code isSufficient}, all members have answered, or {@code timeout} has passed. */
     @SuppressWarnings("FutureReturnValueIgnored") // addCallback returns the future whose outcomes it handles.
-    private static List<UntypedResultSet> queryMembers(
+    private static List<Answer> queryMembers(
             Set<InetAddressAndPort> members,
             String query,
             QueryOptions options,
             Duration timeout,
-            Predicate<List<UntypedResultSet>> isSufficient)
+            Predicate<List<Answer>> isSufficient)
             throws InterruptedException {
         // A drain waits up to a minute until no request awaits a response, which repeated reads would prevent.
         if (StorageService.instance.isShutdown()) {
@@ -118,24 +128,26 @@ final class DistributedLog {
         ReadQuery read = statement.getQuery(options, nowSeconds);
         ReadCommand command =
                 read instanceof SinglePartitionReadCommand.Group group ? group.queries.get(0) : (ReadCommand) read;
-        BlockingQueue<Optional<ReadResponse>> responses = new LinkedBlockingQueue<>();
+        BlockingQueue<Optional<Message<ReadResponse>>> responses = new LinkedBlockingQueue<>();
         for (InetAddressAndPort member : members) {
             MessagingService.instance()
                     .<ReadCommand, ReadResponse>sendWithResult(
                             command.copy().createMessage(false, Dispatcher.RequestTime.forImmediateExecution()), member)
                     .addCallback(
-                            message -> responses.add(Optional.of(message.payload)),
-                            failure -> responses.add(Optional.empty()));
+                            message -> responses.add(Optional.of(message)), failure -> responses.add(Optional.empty()));
         }
-        List<UntypedResultSet> results = new ArrayList<>();
+        List<Answer> results = new ArrayList<>();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (int index = 0; index < members.size() && !isSufficient.test(results); index++) {
-            Optional<ReadResponse> response = responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            Optional<Message<ReadResponse>> response =
+                    responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             if (response != null && response.isPresent()) {
-                try (PartitionIterator partitions =
-                        UnfilteredPartitionIterators.filter(response.get().makeIterator(command), nowSeconds)) {
-                    results.add(UntypedResultSet.create(
-                            statement.process(partitions, nowSeconds, true, ClientState.forInternalCalls())));
+                try (PartitionIterator partitions = UnfilteredPartitionIterators.filter(
+                        response.get().payload.makeIterator(command), nowSeconds)) {
+                    results.add(new Answer(
+                            UntypedResultSet.create(
+                                    statement.process(partitions, nowSeconds, true, ClientState.forInternalCalls())),
+                            response.get().epoch().getEpoch()));
                 }
             }
         }
