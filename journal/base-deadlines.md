@@ -42,3 +42,8 @@ Mean rates in MiB/s over an hour, of 128 at most, in a model of the controller w
 | 200 ms, 0.25 | 0.5 | 22 | 2.1 | 61 | 110 | 62%; 35% |
 
 The last column is the price: on a distant store, a short queue is noticed only after several intervals. The runs on a saturated link were not repeated.
+
+## Result
+
+A real node stored a base of 250 MB through a proxy with the log-normal latency of the problem in 18 s. With 0.3.0 it had stored 101 MB after 60 s, and a constant 200 ms gave 20 s.
+The deadline for 9,000 tables has only unit tests.

@@ -53,6 +53,26 @@ With 9,000 tables and drops of 3.4 to 5.3 s on one loaded node, barrier and capt
 Its gain is the cases above: `SlowDropIT` takes a backup of all replicas while two of three members stay stalled, and compares a stalled node's capture, 13 epochs behind, with an applied one.
 In the experiment with blocked threads, the stalled node ran barrier and capture in 0.8 s, as its first. The change has not run on 120 nodes.
 
+## Attempts to break the barrier
+
+On four real nodes with the members A, B and C, a schema change was acknowledged before each probe, and every node then ran the barrier and the capture. One run each.
+
+| History | Result |
+| --- | --- |
+| C and the fourth node are cut off | Both refuse. A backup with only their agents is `data_only` |
+| C is cut off, and A, B and C are replaced by the fourth node in six steps | Fresh on the other three after each step. C refuses |
+| C then reaches only B, a former member that has lost its rows | C refuses, because B does not answer for a range that it no longer has |
+| The CMS grows from one member to three in five steps | Fresh on all nodes after each step |
+| C misses the change. B restarts without its rows of the distributed log, as after a crash, and A is cut off | **Stale on C**: epoch 17, with 18 acknowledged |
+
+In the last history B had applied epoch 18, because Cassandra flushes the local log. Its snapshot would have raised the capture, but a backup may leave B out. A `SERIAL` read of the known entry
+would not have shown the later one either, by our reading; 0.3.0 was not run. Every response names the epoch that its sender has applied, so the barrier now counts those too. `CmsMemberCrashIT` has that history.
+The three rows about the reconfigurations ran with this change.
+
+It remains that a member whose whole disk is rolled back forms a stale majority with a lagging one. Cassandra itself can then decide that epoch again. We did not run that history.
+
+A node that was stalled in a drop also computed 34 further statements in advance, among them `LIKE`, masks, constraints, views and renamed fields. After each, its schema and placements equalled those of a node that had applied it.
+
 ## What still waits
 
 Entries that change nodes or the CMS; a cluster with an Accord table, whose nodes apply the log before their sync points; and the history of a view whose filter names a field or a function, which

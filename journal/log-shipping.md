@@ -103,6 +103,9 @@ The machine had a load of 80 to 150 on 32 cores, so neither run reached 50,000 w
 
 By the profiles, the merges account for about 0.09 core of the gain, and the collector for 0.06.
 
+A later run, with the slot scan complete and a load of 45, reached 29,800 writes a second and was measured from second 130. The agent took 0.23 core and spent 0.4% in GC, the whole plugin 0.028 core and 3.3 MB/s,
+and a backup 0.19 s (0.13 to 0.24). **The agent's goal of 0.25 core at 50,000 is missed.** In that run, packing was a quarter of its samples, most of it zstd, the JIT a fifth, and `PUT`s over HTTP a sixth.
+
 ## The heap
 
 135 MB were live in that run, of which about 40 are pooled pages and most of the rest the schema. The heap starts at 400 MiB as before, and may now grow to 640, but shrinks again unless half of the old generation is live.

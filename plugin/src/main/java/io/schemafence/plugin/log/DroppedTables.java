@@ -56,9 +56,13 @@ final class DroppedTables {
     private final LinkedListMultimap<TableId, Drop> drops = LinkedListMultimap.create();
 
     /** Records the tables that {@code epoch} drops. A repeated call restarts their timeout. */
+    @SuppressWarnings("ReferenceEquality") // Epochs share their unchanged keyspaces.
     synchronized void recordDrops(DistributedSchema previous, DistributedSchema next, long epoch) throws IOException {
         drops.values().removeIf(drop -> drop.epoch == epoch);
         for (KeyspaceMetadata keyspace : previous.getKeyspaces()) {
+            if (next.getKeyspaces().getNullable(keyspace.name) == keyspace) {
+                continue;
+            }
             for (TableMetadata table : keyspace.tablesAndViews()) {
                 TableMetadata successor = next.getKeyspaces().getTableOrViewNullable(table.id);
                 if (successor == null) {
