@@ -51,9 +51,13 @@ For 23 MB, planning's search for expired rows reads half as much again. In `Shuf
 | Target, 66 saved nodes, 1,000 tables | 26 | 16 | 19 | 5 |
 
 A node does both jobs, so about 180 s, less the compilation that they share, or 90 s on two cores. The target's threads that list and plan took 1 s for 66,000 pairs of table and saved node.
-The largest item is writing and syncing the SSTables ([fragments](fragments.md)). AFTER
+The largest item is writing and syncing the SSTables ([fragments](fragments.md)). 
 
-Resident memory was not measured: these agents did not have the launcher's heap limits. The heap after a collection was at most 64 MB on the reader and 180 MB on the target.
+The reader's profile showed three avoidable items: a stream for each small file, 1,920 cut tokens in each request, and intersections of equal ranges.
+Removing them (57a30b1b) took the reader from 81 to 66 s in one run each. The unchanged target fell from 98 to 90 s with the machine's load, so the change's own gain is about 10%.
+
+With the launcher's flags and no profiler, the reader's agent took 35 s and at most 419 MiB resident, and the target's 32 s and 617 MiB. One process with both roles was not measured.
+In that run the target's worker took 83 s instead of 56, for an unknown reason.
 
 ## Decisions
 
