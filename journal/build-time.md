@@ -27,3 +27,12 @@ The cluster tests went from 9 to 12 forks when they began to use continuous back
 Not changed:
 
 - A node that starts together with its seed fails to connect, and waits about 5 s. Launching it later might save 3 s for each cluster.
+
+## With the tests of 0.4.0
+
+The 133 classes of cluster tests sum to 24,100 s. In 16 forks they took 27 minutes and 577 CPU minutes, with the linters and unit tests beside them for the first 12.
+That was a trial: the two builds shared no directory. `.ci/run` still runs them first.
+
+Clusters are now admitted by node count, 1.5 for each core. The run had 20 to 49 nodes, and a load average of up to 135 at the peak. Its three failures each had a cause in a change, and none was a timeout.
+Nothing measures the admission's own effect yet. In the second half the machine was a fifth idle, so more forks should help; we left them at 16 until runs repeat without a failure.
+Two long classes were listed with old times and started late, which left the last three minutes almost idle.

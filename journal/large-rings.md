@@ -79,7 +79,7 @@ twice the rate of new bytes override the latency controller.
 ## Continuous backup on 24 nodes
 
 The log had run on six nodes at most, so we rehearsed the 120-node scenario at a fifth of its size: one run, with the product of 8a1420c and
-the benchmark of be43077. [Performance](../docs/performance.md#24-nodes-and-9000-tables) has the figures. It ended ten minutes after the last
+the benchmark of be43077. [The last section](#figures-of-the-run-on-24-nodes) has the figures. It ended ten minutes after the last
 first base, so it contains no renewal by age. Neither the previous release nor a peer ran on this ring.
 
 ### The slow backups
@@ -143,3 +143,21 @@ A temporary program ran `RowChecker` on each table some minutes after its import
 created and dropped ones, when the machines' time ended. `bench ring check` had run for 90 s by then, without a result.
 
 `system_auth` has one replica on these rings, so backups warned of missing roles once a node was lost.
+
+## Figures of the run on 24 nodes
+
+One run of [these commands](../docs/benchmarks.md#large-rings) with continuous backup: 24 real nodes on 2-core machines, 16 random tokens, three replicas, 6.7 GB,
+600 mixed writes of 4 KB a second, a schema change every 3 s, and a store capped at 60 MB/s. It was too short for a renewal of bases.
+
+| Figure | Result | Goal at 120 nodes |
+| --- | --- | --- |
+| First backup, which left out one stalled node; then all bases | 109; 186 | |
+| Backup, 21 runs | **2.7** (1.3–9.0) | 5 at most, **missed** by five |
+| Its snapshot, barrier and upload | 1.4 (0.4–8.2), 0.26 (0.03–0.89), 0.30 (0.15–3.3) | |
+| A machine destroyed at the request; the next nine backups | 7.4; 3.5 (1.6–9.1) | 15 |
+| Highest age of the newest recovery point; without that machine | 36; 41 | 45; 60 |
+| Peak memory of an agent, and of the manager | 653 and 1,008 MiB | 768 MiB, 2 GiB |
+| `restore latest-point` into other tokens, from an uncapped store | 25 minutes, and 222 GiB downloaded for 7.1 GiB | 1.1 reads of each byte, **missed** |
+
+That point was 29 s old when the ring was destroyed, and omits the counter table. The check covered 3,417 of the 4,000 populated
+tables, and all of their 969,681 rows were right. The backups were not restored.
