@@ -55,3 +55,5 @@ window takes only a quarter of a reader's spare disk.
 **Small slices are expensive.** We expected a table of 60 MB in slices for a disk of 300 MiB to read under 1.75 times its bytes. It
 requested 2.7 times, more than the 2 that the direct path needs by calculation, because each slice reads the extents of 16 MiB at its ends again. That cost is constant,
 so it is a few percent for the slices of gigabytes that a real disk gives. One small disk also slices the table for every datacenter.
+
+**Open.** By our reading, a target that is cut off from all peers but not from the manager stalls the restore. It should become pending, like a node that is down.
