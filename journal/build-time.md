@@ -36,3 +36,7 @@ That was a trial: the two builds shared no directory. `.ci/run` still runs them 
 Clusters are now admitted by node count, 1.5 for each core. The run had 20 to 49 nodes, and a load average of up to 135 at the peak. Its three failures each had a cause in a change, and none was a timeout.
 Nothing measures the admission's own effect yet. In the second half the machine was a fifth idle, so more forks should help; we left them at 16 until runs repeat without a failure.
 Two long classes were listed with old times and started late, which left the last three minutes almost idle.
+
+A second run failed in the set-up of `ContinuousRestoreIT`, which found no log records of its main table. The test dropped a column and added it again, which ends a table's base,
+so its changes were in a new base and not in the log. Its check had passed because a run of 30 s reached from before that base to the cut. With runs of a few seconds, it need not.
+The test now adds that column again before the first base, and drops and adds others during the log.

@@ -81,7 +81,7 @@ class ContinuousRestoreIT {
                 "CREATE KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 3}",
                 "CREATE KEYSPACE single WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1}",
                 "CREATE TYPE shop.address (city text)",
-                "CREATE TABLE shop.orders (k int, c int, v blob, s int STATIC, tags set<int>, home address, note bigint, PRIMARY KEY (k, c))",
+                "CREATE TABLE shop.orders (k int, c int, v blob, s int STATIC, tags set<int>, labels set<int>, home address, note bigint, PRIMARY KEY (k, c))",
                 "CREATE TABLE shop.events (k int, c int, v blob, PRIMARY KEY (k, c))",
                 "CREATE TABLE shop.removed (k int, c int, v blob, PRIMARY KEY (k, c))",
                 "CREATE TABLE single.items (k int, c int, v blob, PRIMARY KEY (k, c))");
@@ -89,6 +89,9 @@ class ContinuousRestoreIT {
         insertRows(ITEMS, 0, 40);
         source.getNodes().forEach(node -> node.flushTables("shop"));
         insertRows(ORDERS, 290, 320);
+        // Adding a dropped column again ends the table's base, so it precedes the log.
+        executeOnAll("UPDATE shop.orders SET tags = {1, 2} WHERE k = ? AND c = 1", 1);
+        source.executeDdl("ALTER TABLE shop.orders DROP tags", "ALTER TABLE shop.orders ADD tags set<int>");
         takeBackup(source);
         awaitBases(source);
 
@@ -277,19 +280,19 @@ class ContinuousRestoreIT {
         insertRows(ORDERS, 310, 360);
         for (int key = 0; key < 10; key++) {
             executeOnAll(
-                    "UPDATE shop.orders SET s = 1, tags = {1, 2}, home = {city: 'Bern'}, note = 7 WHERE k = ? AND c = 1",
+                    "UPDATE shop.orders SET s = 1, labels = {1, 2}, home = {city: 'Bern'}, note = 7 WHERE k = ? AND c = 1",
                     key);
         }
         executeOnAll("DELETE FROM shop.orders WHERE k = 20");
         executeOnAll("DELETE FROM shop.orders WHERE k = 21 AND c > 1");
         executeOnAll("DELETE v FROM shop.orders WHERE k = 22 AND c = 0");
         source.executeDdl(
-                "ALTER TABLE shop.orders DROP (note, tags)",
+                "ALTER TABLE shop.orders DROP (note, labels)",
                 "ALTER TABLE shop.orders RENAME c TO note",
-                "ALTER TABLE shop.orders ADD tags set<int>",
+                "ALTER TABLE shop.orders ADD codes set<int>",
                 "ALTER TYPE shop.address ADD zip int");
         executeOnAll(
-                "UPDATE shop.orders USING TTL 86400 SET tags = tags + {3}, home.zip = 3000 WHERE k = 1 AND note = 1");
+                "UPDATE shop.orders USING TTL 86400 SET tags = tags + {3}, codes = {4}, home.zip = 3000 WHERE k = 1 AND note = 1");
     }
 
     private static void insertRows(String table, int startIndex, int endIndex) {
