@@ -73,6 +73,7 @@ final class SafetyBackup {
         blockedNodes.awaitEnoughNodes();
         for (int attempt = 1; ; attempt++) {
             Epoch epoch = schema.blockWrites(replaced);
+            LOGGER.info("{} has blocked writes at epoch {}", restoreId, epoch.value());
             // The next backup reuses the uploads of an earlier manager's.
             awaitBackups(backup -> backup.start().actor().equals(restoreId.value()));
             Map<HostId, String> blockIdsBefore = blockedNodes.confirmBlock(epoch, List.of());

@@ -22,6 +22,7 @@ public final class TestCluster extends LocalCluster {
     private final ImplicitLog implicitLog = new ImplicitLog(this);
     private final AutoCloseable admission;
     private CqlSession session;
+    private volatile boolean isRateLimited;
 
     TestCluster(Path directory, ClusterSettings.Builder settings, AutoCloseable admission) {
         super(initializeDirectory(directory, settings.build()));
@@ -31,12 +32,27 @@ public final class TestCluster extends LocalCluster {
 
     /** Runs {@code schemafence arguments} against this cluster, whatever the exit code. */
     public CommandResult runCli(String... arguments) {
+        recordRateLimit(arguments);
         return getCli().run(arguments);
     }
 
     /** Runs {@code schemafence arguments --json}, requires exit code 0, and returns the document. */
     public JsonNode runJson(String... arguments) {
+        recordRateLimit(arguments);
         return getCli().runJson(arguments);
+    }
+
+    /** Ends the limit that a test has set through {@link #runCli} or {@link #runJson}, if any. */
+    void removeRateLimit() {
+        if (isRateLimited) {
+            runJson("rate-limit", "unlimited");
+        }
+    }
+
+    private void recordRateLimit(String... arguments) {
+        if (arguments.length > 1 && arguments[0].equals("rate-limit") && !arguments[1].startsWith("--")) {
+            isRateLimited = !arguments[1].equals("unlimited");
+        }
     }
 
     /** Returns the whole audit log, without the sessions and series that managers open and close on their own. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -37,11 +36,6 @@ class InterruptedUploadIT {
         cluster.pauseRenewals();
     }
 
-    @AfterEach
-    void removeRateLimit() {
-        cluster.runJson("rate-limit", "unlimited");
-    }
-
     @Test
     void uploadOfAFailedBackupServesTheNextAfterTheAgentIsKilled() throws IOException {
         TextTable table = TextTable.create(cluster, "resumed", "items");
@@ -59,7 +53,7 @@ class InterruptedUploadIT {
         cancelBackup(failedId);
         cluster.runJson("cleanup");
         cluster.getAgent(1).start();
-        removeRateLimit();
+        cluster.runJson("rate-limit", "unlimited");
 
         StoredBackup backup = StoredBackup.create(cluster, "resumed");
 

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.manager;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,7 +23,16 @@ final class Backups {
     static JsonNode awaitBackup(TestCluster cluster, String id, String description, Predicate<JsonNode> condition) {
         return await("backup " + id + " " + description)
                 .atMost(Polling.TIMEOUT)
-                .until(() -> cluster.runCli("show", id, "--json").parseJson(), condition);
+                .until(() -> cluster.runCli("show", id, "--json").parseJson(), backup -> {
+                    boolean isMet = condition.test(backup);
+                    checkState(
+                            isMet || !backup.hasNonNull("finished_at"),
+                            "%s has ended before it %s: %s",
+                            id,
+                            description,
+                            backup);
+                    return isMet;
+                });
     }
 
     static JsonNode awaitEnd(TestCluster cluster, String id) {

@@ -19,7 +19,6 @@ import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.util.Locale;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,13 +39,6 @@ class CmsQuorumIT {
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(3).cmsCount(3));
-    }
-
-    @AfterEach
-    void recoverNodes() {
-        cluster.getNodes().forEach(CassandraNode::resume);
-        cluster.start();
-        cluster.awaitConnectivity();
     }
 
     @ParameterizedTest
@@ -82,7 +74,7 @@ class CmsQuorumIT {
         assertThat(status.parseJson().path("problems").findValuesAsText("code"))
                 .contains("node_down", "cms_quorum_lost");
 
-        recoverNodes();
+        FIXTURE.endFaults();
         table.assertRestoresRows(cluster, restorable, rowCount);
     }
 

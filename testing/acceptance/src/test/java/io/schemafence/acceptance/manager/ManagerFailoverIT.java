@@ -48,6 +48,7 @@ class ManagerFailoverIT {
 
     @BeforeAll
     static void startCluster() {
+        FIXTURE.setEndsFaults(true);
         cluster = FIXTURE.startCluster(settings ->
                 settings.nodeCount(2).cmsCount(1).managerCount(2).putConfig("backup.unreachable_node_timeout", "5m"));
         table = new SequenceTable(cluster, "failover", 2);
@@ -58,10 +59,7 @@ class ManagerFailoverIT {
     }
 
     @AfterEach
-    void recoverProcesses() {
-        cluster.getManagers().forEach(ServiceProcess::resume);
-        cluster.getAgents().forEach(ServiceProcess::resume);
-        cluster.start();
+    void resetRateLimit() {
         removeRateLimit();
     }
 

@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -75,12 +74,6 @@ class SchemaBarrierIT {
                 Repository.openStore(RepositorySettings.forDirectory(cluster.getRepositoryDirectory())));
     }
 
-    @AfterEach
-    void endLag() {
-        cluster.clearMessageFilters();
-        cluster.awaitSchemaAgreement();
-    }
-
     @Test
     void checkRejectsEarlyAndLaggingSchemasAndTheBarrierRestores() {
         SequenceTable table = new SequenceTable(cluster, "stale", 3);
@@ -106,7 +99,7 @@ class SchemaBarrierIT {
         long laggingEpoch = cluster.getNode(LAGGING_NODE).getEpoch();
         JsonNode backup = cluster.runJson("backup");
         assertThat(backup.path("schema_epoch").asLong()).isGreaterThan(laggingEpoch);
-        endLag();
+        FIXTURE.endFaults();
         String restoredTable = table.assertRestoresRows(cluster, backup, rowCount);
         assertThat(cluster.executeCql("SELECT note FROM " + restoredTable + " WHERE id = 1")
                         .one()
@@ -209,7 +202,7 @@ class SchemaBarrierIT {
             stopped.set(true);
             schemaChanges.join();
         }
-        endLag();
+        FIXTURE.endFaults();
         table.assertRestoresRows(cluster, backups.get(backups.size() - 1), rowCount);
     }
 

@@ -83,11 +83,8 @@ class AccordIT {
     }
 
     @AfterEach
-    void endFaults() {
+    void endLoad() {
         stopWriters();
-        cluster.start();
-        cluster.clearMessageFilters();
-        cluster.awaitConnectivity();
     }
 
     @Test
@@ -159,7 +156,8 @@ class AccordIT {
         JsonNode backup = expectedCoverage.equals("all")
                 ? cluster.runJson("backup", "--include", keyspace + ".*", "--require-all-replicas")
                 : cluster.runJson("backup", "--include", keyspace + ".*");
-        endFaults();
+        stopWriters();
+        FIXTURE.endFaults();
         assertThat(backup.get("coverage").asText()).as("%s", backup).isEqualTo(expectedCoverage);
 
         String copy = RestoredKeys.restoreKeyspace(cluster, backup, keyspace);

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,12 +42,6 @@ class PaxosCommitIT {
                 .configureEachNode((number, node) -> node.putYaml("paxos_variant", number == 1 ? "v1" : "v2")
                         .putYaml("hinted_handoff_enabled", false)
                         .addJvmFlags("-Dcassandra.disable_paxos_auto_repairs=true")));
-    }
-
-    @AfterEach
-    void clearFilters() {
-        cluster.start();
-        cluster.clearMessageFilters();
     }
 
     @Test

@@ -59,6 +59,7 @@ class CatalogIntegrityIT {
 
     @BeforeAll
     static void startCluster() {
+        FIXTURE.setEndsFaults(false);
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1).managerCount(2));
         store = new FileObjectStore(cluster.getRepositoryDirectory());
         Orders.createTable(cluster);

@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -59,6 +58,7 @@ class InterruptedDropsIT {
 
     @BeforeAll
     static void startCluster() {
+        FIXTURE.setEndsFaults(true);
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
                 .cmsCount(1)
                 .continuous(true)
@@ -67,12 +67,6 @@ class InterruptedDropsIT {
         cluster.executeDdl(
                 TableRows.createKeyspace("exported", 2), "CREATE TABLE exported.items (k int PRIMARY KEY, v blob)");
         cluster.executeCql("INSERT INTO exported.items (k) VALUES (-1)");
-    }
-
-    @AfterEach
-    void endFaults() {
-        cluster.start();
-        cluster.clearMessageFilters();
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,13 +44,6 @@ class LaggingCoordinatorIT {
                         .putYaml("cas_contention_timeout", "60s")
                         .putYaml("write_request_timeout", "60s")
                         .putYaml("native_transport_timeout", "60s")));
-    }
-
-    @AfterEach
-    void endFaults() {
-        cluster.clearMessageFilters();
-        cluster.start();
-        cluster.awaitAllNodesLive();
     }
 
     /** If replicas tell a coordinator that it lags, it catches up and sends the write again, without the triggers. */

@@ -30,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,13 +45,6 @@ class RacingRestoreIT {
     static void startCluster() {
         cluster = FIXTURE.startCluster(
                 settings -> settings.nodeCount(2).cmsCount(1).configureNodes(Restores::isolateReplicas));
-    }
-
-    @AfterEach
-    void endFaults() {
-        cluster.getAgent(2).resume();
-        cluster.start();
-        cluster.clearMessageFilters();
     }
 
     /** Returns the ID of a replacement whose safety backup has its snapshots, and uploads until it is resumed. */
@@ -128,11 +120,16 @@ class RacingRestoreIT {
     void successorBacksUpAgainAfterTheWriteBlockWasRemoved() {
         String restoreId = startThrottledReplace("resumed");
         cluster.getManager(1).kill();
+        int logLength = cluster.getManager(1).readLog().length();
         cluster.executeDdl("DROP TRIGGER \"" + restoreId + "\" ON resumed.items");
         cluster.executeCql("INSERT INTO resumed.items (k) VALUES (-1)");
         cluster.start();
         SafetyBackups.awaitSnapshots(cluster, 2);
-        Polling.waitUntil("the successor blocks writes", () -> isBlocked("resumed"));
+        // The trigger appears before the successor reads the schema again, which would find it missing and create it
+        // anew.
+        Polling.waitUntil(
+                "the successor has blocked writes",
+                () -> cluster.getManager(1).readLog().indexOf(restoreId + " has blocked writes", logLength) >= 0);
         cluster.executeDdl("DROP TRIGGER \"" + restoreId + "\" ON resumed.items");
         cluster.executeCql("INSERT INTO resumed.items (k) VALUES (-2)");
         SafetyBackups.resumeUploads(cluster);
@@ -140,6 +137,7 @@ class RacingRestoreIT {
         JsonNode restore = awaitEnd(cluster, restoreId);
 
         assertCompleted(restore);
+        assertThat(cluster.getManager(1).readLog()).contains(restoreId + " repeats its safety backup");
         SafetyBackups.assertNoWriteIsLost(cluster, "resumed", restore, Set.of(-1, -2));
     }
 

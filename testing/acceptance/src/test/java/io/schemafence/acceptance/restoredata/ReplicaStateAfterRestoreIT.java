@@ -24,8 +24,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -44,11 +44,8 @@ class ReplicaStateAfterRestoreIT {
                 .configureNodes(node -> node.skipSchemaFlushes().putYaml("dynamic_snitch", false)));
     }
 
-    @AfterEach
-    void endFaults() {
-        cluster.start();
-        cluster.clearMessageFilters();
-        cluster.awaitConnectivity();
+    @BeforeEach
+    void awaitFill() {
         awaitNoPendingNodes(cluster);
     }
 

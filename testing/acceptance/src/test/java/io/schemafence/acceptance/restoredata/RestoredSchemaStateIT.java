@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -38,12 +37,8 @@ class RestoredSchemaStateIT {
 
     @BeforeAll
     static void startCluster() {
+        FIXTURE.setEndsFaults(true);
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1).configureNodes(Restores::isolateReplicas));
-    }
-
-    @AfterEach
-    void removeRateLimit() {
-        cluster.runJson("rate-limit", "unlimited");
     }
 
     /** Precedes every restore, which lowers the setting. */
@@ -65,7 +60,7 @@ class RestoredSchemaStateIT {
         String restoreId = startThrottledRestore("original", "original=copied", "--yes");
 
         cluster.executeCql("CREATE TABLE original.similar LIKE copied.items");
-        removeRateLimit();
+        cluster.runJson("rate-limit", "unlimited");
 
         assertCompleted(awaitEnd(cluster, restoreId));
         assertThat(describeTable("original.similar")).doesNotContain("incomplete", "fAlSe");
@@ -85,7 +80,7 @@ class RestoredSchemaStateIT {
         JsonNode backup =
                 cluster.runCli("backup", "--include", "altered.*", "--json").parseJson();
         assertThat(backup.path("reason_code").asText()).as("%s", backup).isEqualTo("restore_unfinished");
-        removeRateLimit();
+        cluster.runJson("rate-limit", "unlimited");
         String backupId = awaitEnd(cluster, restoreId).get("backup_id").asText();
         cluster.runJson("restore", backupId, "--rename", "commented=complete", "--read-only");
         assertThat(describeTable("complete.items"))

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.restoredata;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,7 +100,11 @@ final class Restores {
         AtomicReference<JsonNode> restore = new AtomicReference<>();
         Polling.waitUntil(restoreId + " " + description, () -> {
             restore.set(cluster.runCli("show", restoreId, "--json").parseJson());
-            return condition.test(restore.get());
+            boolean isMet = condition.test(restore.get());
+            boolean isFinal = restore.get().hasNonNull("finished_at")
+                    && restore.get().path("pending_nodes").isEmpty();
+            checkState(isMet || !isFinal, "%s has ended before it %s: %s", restoreId, description, restore.get());
+            return isMet;
         });
         return restore.get();
     }

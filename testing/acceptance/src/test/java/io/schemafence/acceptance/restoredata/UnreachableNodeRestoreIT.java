@@ -21,7 +21,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,14 +40,6 @@ class UnreachableNodeRestoreIT {
         cluster = FIXTURE.startCluster(settings -> settings.cmsCount(1)
                 .configureNodes(Restores::isolateReplicas)
                 .configureEachNode((number, node) -> node.datacenter(number == 3 ? "remote" : "datacenter1")));
-    }
-
-    @AfterEach
-    void endFaults() {
-        cluster.getAgent(3).resume();
-        cluster.start();
-        cluster.clearMessageFilters();
-        cluster.awaitConnectivity();
     }
 
     @Test

@@ -25,7 +25,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,13 +51,6 @@ class ViewRestoreIT {
                 .configureNodes(Restores::isolateReplicas)
                 .configureNodes(node -> node.putYaml("max_mutation_size", MAX_MUTATION_KIB + "KiB")
                         .putYaml("write_request_timeout", "4s")));
-    }
-
-    @AfterEach
-    void endFaults() {
-        cluster.start();
-        cluster.clearMessageFilters();
-        cluster.awaitConnectivity();
     }
 
     @Test

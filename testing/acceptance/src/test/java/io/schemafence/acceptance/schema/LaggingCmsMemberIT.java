@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -34,11 +33,6 @@ class LaggingCmsMemberIT {
         cluster = FIXTURE.startCluster(settings -> {});
         cluster.executeDdl(
                 "CREATE KEYSPACE bulk WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
-    }
-
-    @AfterEach
-    void clearMessageFilters() {
-        cluster.clearMessageFilters();
     }
 
     @Test

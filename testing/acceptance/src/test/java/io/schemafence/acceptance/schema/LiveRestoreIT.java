@@ -26,7 +26,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,11 +40,6 @@ class LiveRestoreIT {
     @BeforeAll
     static void startCluster() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2).cmsCount(1));
-    }
-
-    @AfterEach
-    void clearMessageFilters() {
-        cluster.clearMessageFilters();
     }
 
     @Test

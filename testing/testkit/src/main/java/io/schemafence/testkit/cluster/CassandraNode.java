@@ -25,6 +25,7 @@ public final class CassandraNode extends ManagedProcess {
     private final NodeSettings settings;
     private final CassandraCommand command;
     private final JmxClient jmx;
+    private volatile boolean hasUsedMessageFilter;
 
     public CassandraNode(Path directory, NodeSettings settings) {
         super("Cassandra node " + settings.address(), directory.toAbsolutePath());
@@ -167,7 +168,13 @@ public final class CassandraNode extends ManagedProcess {
         blockVerbs();
     }
 
+    /** Returns whether this object has ever set a filter. */
+    public boolean hasUsedMessageFilter() {
+        return hasUsedMessageFilter;
+    }
+
     private void updateFilter(String operation, List<String> values) {
+        hasUsedMessageFilter = true;
         jmx.createMBean(MESSAGE_FILTER, "io.schemafence.testnode.MessageFilter");
         jmx.invoke(MESSAGE_FILTER, operation, new ArrayList<>(values));
     }

@@ -127,6 +127,10 @@ public class LocalCluster implements AutoCloseable {
         getProcesses().parallelStream().forEach(ManagedProcess::kill);
     }
 
+    public final synchronized boolean isClosed() {
+        return closed;
+    }
+
     /** Adds a node, and its agent, with the next number. The caller starts them. */
     public final CassandraNode addNode(NodeSettings nodeSettings) {
         settings = settings.withNode(nodeSettings);

@@ -124,6 +124,13 @@ public abstract class ManagedProcess {
         findPid().ifPresent(pid -> sendSignal("CONT", pid));
     }
 
+    public final boolean isPaused() {
+        return findPid()
+                .flatMap(ManagedProcess::readStatFields)
+                .filter(fields -> fields.get(STATE_FIELD).equals("T"))
+                .isPresent();
+    }
+
     public final boolean isRunning() {
         return findPid().isPresent();
     }
@@ -173,11 +180,16 @@ public abstract class ManagedProcess {
 
     /** Reads /proc, because {@link ProcessHandle#isAlive} is true for a zombie, which a container may never reap. */
     private static Optional<String> readStartTime(long pid) {
+        return readStatFields(pid)
+                .filter(fields -> !fields.get(STATE_FIELD).equals("Z")
+                        || !fields.get(THREAD_COUNT_FIELD).equals("1"))
+                .map(fields -> fields.get(START_TIME_FIELD));
+    }
+
+    private static Optional<List<String>> readStatFields(long pid) {
         try {
             String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-            boolean exited = fields[STATE_FIELD].equals("Z") && fields[THREAD_COUNT_FIELD].equals("1");
-            return exited ? Optional.empty() : Optional.of(fields[START_TIME_FIELD]);
+            return Optional.of(List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ")));
         } catch (IOException e) {
             return Optional.empty();
         }
