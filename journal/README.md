@@ -411,7 +411,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Pages of the manual contradicted each other](manual-contradictions.md)
 - [Four races in the tests of restores](races-in-restore-tests.md)
 - [Cluster tests raced with recovery points and slow nodes](races-with-points-in-repository-tests.md)
-- [Three failures that were seen once (one is open)](rare-restore-and-paxos-failures.md)
+- [Three failures that were seen once](rare-restore-and-paxos-failures.md)
 - [Four more races in cluster tests](remaining-races-in-tests.md)
 - [The systemd units have never run under systemd (open)](systemd-units-never-ran.md)
 - [`RecoveryIT` sometimes forgot the wrong retention policy](test-forgot-the-wrong-policy.md)

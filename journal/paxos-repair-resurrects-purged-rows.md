@@ -18,4 +18,8 @@ The age is that of the cells, because an earlier repair may have proposed them a
 **Test.** `PaxosCommitIT.backupDoesNotCommitProposalsWhoseTombstonesArePurged`. Without the fix, the live table had rows again.
 The class turns Cassandra's periodic repair off, so that only ours can commit a proposal.
 
-**Expected to fail:** `NodeStateIT.tableWithAnOldUnfinishedTransactionIsRestorable`.
+**An old proposal that the table has.** A hint or a repair delivers the rows of a missed commit, but leaves the proposal uncommitted. The node now reads those rows, and
+counts for the table if a merge of the update would change neither a cell nor a tombstone. It writes nothing. `NodeStateIT.tableWithAnOldUnfinishedTransactionIsRestorable` shows it.
+
+**The rest has no possible fix.** If the table lacks the update, two histories leave the same files on every replica: the transaction was acknowledged and never applied, or its
+rows were also deleted and the tombstones purged. A restore must have the rows after the first, and must not after the second. So the node does not count, and commits nothing.

@@ -1,4 +1,4 @@
-# Three failures that were seen once (one is open)
+# Three failures that were seen once
 
 **Found by** the fault campaigns.
 
@@ -15,4 +15,4 @@ in between keeps the dropped table's rows there. Writes use the log's schema, so
 When the plugin starts, `StaleWriteBlocks` deletes the rows of write blocks that the schema lacks. That costs one local read. The table's other rows stay, as after a client's drop.
 `InterruptedDropsIT.nodeThatIsKilledInADropListsNoWriteBlock` holds the drop with an open read, and kills the node.
 
-**The Paxos repair is open.** Its cause is unknown, no fix was tried, and it has no test. [Transactions](transactions.md) describes the run. Workaround: back up again.
+**The Paxos repair is gone.** The cause was never found; [transactions](transactions.md) describes the run. A backup [no longer runs that repair](paxos-repair-races-with-truncation.md), and each phase of its replacement has a timeout.

@@ -10,8 +10,6 @@ restore needs `--allow-incomplete`, as with a backup.
 
 **Cost.** The window now advances meanwhile, so the last point that has the table expires. Its last backup is kept.
 
-**What remains.** The table itself stays `incomplete`. `PaxosCompletion` decodes an old commit even for a key without a proposal; reading `proposal_ballot` first is untried.
+**The table itself** stayed `incomplete`, because `PaxosCompletion` decoded an old commit even for a key without a proposal. It now reads `proposal_ballot` first.
 
-**Test.** `BackupOutcomeTest.problemOfOneTableOnEveryReplicaDoesNotLowerTheCoverageOfAPoint`.
-
-**Expected to fail:** `NodeStateIT.tableWithTheIdOfADroppedTableIsRestorable`.
+**Test.** `BackupOutcomeTest.problemOfOneTableOnEveryReplicaDoesNotLowerTheCoverageOfAPoint` and `NodeStateIT.tableWithTheIdOfADroppedTableIsRestorable`.

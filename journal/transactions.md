@@ -50,6 +50,8 @@ with 16 tokens and three replicas runs about 400 for each table. The timeout of 
 
 ## Paxos
 
+Each node now [commits only on itself](paxos-repair-races-with-truncation.md), with two phases of `PaxosRepair`. The rest of this entry describes the first design, which ran that whole repair.
+
 `PaxosRepair` finishes one key for both variants, and takes `SERIAL` or `LOCAL_SERIAL` from the ballot. We guessed that
 Paxos v2 acknowledges a commit at `ANY` at once, as v1 does. It waits for one replica, so it loses rows only when that
 replica is not saved.

@@ -21,6 +21,7 @@ import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.seal.LogContinuity;
 import io.schemafence.plugin.snapshot.NodeStateReader;
 import io.schemafence.plugin.snapshot.SnapshotHandlers;
+import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginBuild;
@@ -121,7 +122,9 @@ public final class Plugin implements AutoCloseable {
         resources.push(GrantGuards.watchDrops(fillRecords::listRecords));
         fills.register(methods);
         SchemaHandlers.register(methods, converter);
-        snapshots.register(methods, replica::getLogSummary);
+        TransactionFinisher transactions = new TransactionFinisher(replica::getLogSummary);
+        resources.push(transactions);
+        snapshots.register(methods, transactions);
         NodeStateReader states =
                 new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
         methods.register(

@@ -13,7 +13,6 @@ import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
-import io.schemafence.protocol.plugin.LogSummary;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PinnedDefinitions;
 import io.schemafence.protocol.plugin.PinnedDefinitionsRequest;
@@ -31,7 +30,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
 
 /** Serves the snapshot calls. */
@@ -97,13 +95,12 @@ public final class SnapshotHandlers implements AutoCloseable {
         }
     }
 
-    public void register(MethodTable methods, Supplier<LogSummary> logSummary) {
+    public void register(MethodTable methods, TransactionFinisher transactions) {
         methods.register(PluginMethods.FINISH_TRANSACTIONS, request -> {
             TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
-            return TransactionFinisher.finishTransactions(
+            return transactions.finishTransactions(
                     metadata -> TableFilters.listTables(
                             metadata.schema, TableFilters.createFilter(metadata.schema, selection, false)),
-                    logSummary,
                     request.getSkipAccord(),
                     Duration.ofMillis(request.getTimeoutMillis()));
         });

@@ -2,6 +2,7 @@ package io.schemafence.plugin.transaction;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.protocol.plugin.LogSummary;
 import java.io.IOError;
@@ -11,34 +12,41 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.QueryProcessor;
+import org.apache.cassandra.cql3.UntypedResultSet;
+import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.ReadExecutionController;
+import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.db.partitions.ImmutableBTreePartition;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.rows.UnfilteredRowIterators;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.service.StorageService;
-import org.apache.cassandra.service.paxos.AbstractPaxosRepair;
 import org.apache.cassandra.service.paxos.Ballot;
 import org.apache.cassandra.service.paxos.Commit;
-import org.apache.cassandra.service.paxos.PaxosRepair;
 import org.apache.cassandra.service.paxos.PaxosState;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finishes one table's Paxos proposals that this node has accepted and not committed, with Cassandra's Paxos repair. It
- * commits a decided proposal on a quorum, as a read at SERIAL would. Not thread-safe.
+ * Finishes one table's Paxos proposals that this node has accepted and not committed. It learns what was decided, and commits
+ * that on this node alone, because only a replica can tell whether a commit is safe for its table. Not thread-safe.
  */
 final class PaxosCompletion implements TableCompletion {
     /** Bounds the heap, for all tables together. A later backup finishes the proposals beyond it. */
@@ -49,28 +57,49 @@ final class PaxosCompletion implements TableCompletion {
 
     private record Proposal(DecoratedKey key, Ballot ballot) {}
 
+    private static final class UnsafeCommitException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnsafeCommitException(String message) {
+            super(message);
+        }
+    }
+
     private final TableMetadata table;
     private final AtomicLong totalKeyBytes;
     private final Supplier<LogSummary> logSummary;
+    private final TruncationLock truncations;
     private final Set<DecoratedKey> keys = new LinkedHashSet<>();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final long startMillis = System.currentTimeMillis();
-    private @Nullable AbstractPaxosRepair repair;
-    private RepairStepTimeout stepTimeout = new RepairStepTimeout();
+    private @Nullable PaxosDecision decision;
     private Optional<String> failure = Optional.empty();
 
-    private PaxosCompletion(TableMetadata table, AtomicLong totalKeyBytes, Supplier<LogSummary> logSummary) {
+    private PaxosCompletion(
+            TableMetadata table,
+            AtomicLong totalKeyBytes,
+            Supplier<LogSummary> logSummary,
+            TruncationLock truncations) {
         this.logSummary = logSummary;
+        this.truncations = truncations;
         this.table = table;
         this.totalKeyBytes = totalKeyBytes;
     }
 
+    static TruncationLock createTruncationLock() {
+        return new TruncationLock(() -> System.currentTimeMillis());
+    }
+
     /** Lists the uncommitted proposals of each of {@code tables}. */
     static List<TableCompletion> findProposals(
-            List<TableMetadata> tables, Supplier<LogSummary> logSummary, long deadlineNanos) {
+            List<TableMetadata> tables,
+            Supplier<LogSummary> logSummary,
+            TruncationLock truncations,
+            long deadlineNanos) {
         AtomicLong totalKeyBytes = new AtomicLong();
         Map<TableId, PaxosCompletion> completions = new LinkedHashMap<>();
-        tables.forEach(table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes, logSummary)));
+        tables.forEach(
+                table -> completions.put(table.id, new PaxosCompletion(table, totalKeyBytes, logSummary, truncations)));
         PaxosProposals.visitUnflushedKeys(
                 completions.keySet(),
                 (tableId, key) ->
@@ -126,9 +155,10 @@ final class PaxosCompletion implements TableCompletion {
         try {
             while (!proposals.isEmpty() && pollProposal(proposals.element())) {
                 proposals.remove();
-                repair = null;
-                stepTimeout = new RepairStepTimeout();
+                decision = null;
             }
+        } catch (UnsafeCommitException e) {
+            recordFailure(Objects.requireNonNull(e.getMessage()));
         } catch (RuntimeException | IOError e) {
             recordFailure("a Paxos proposal cannot be finished: " + e);
         }
@@ -136,104 +166,105 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private boolean pollProposal(Proposal proposal) {
-        // Read before the record, so that a truncation which ends in between is seen in one of them.
-        boolean mayBeTruncating = mayBeTruncating();
-        if (isTruncated(proposal.ballot())) {
-            if (repair != null) {
-                repair.cancelUnexceptionally();
-            }
+        ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
+        if (store == null) {
             return true;
-        }
-        // A repair that waits for a replica would otherwise commit after the truncation's flush.
-        if (repair != null
-                && !repair.isComplete()
-                && (mayBeTruncating || stepTimeout.pollExpiry(repair.state(), System.nanoTime()))) {
-            repair.cancelUnexceptionally();
-            repair = null;
-        }
-        if (repair != null) {
-            if (!(repair.state() instanceof AbstractPaxosRepair.Result result)) {
-                return false;
-            }
-            if (!result.wasSuccessful()) {
-                recordFailure("no quorum of replicas finished a Paxos proposal");
-            }
-            return result.wasSuccessful();
         }
         // A proposal under a later ballot can be the same update, so only a commit ends the wait.
         PaxosState.Snapshot state = loadState(proposal.key());
         if (!Commit.isAfter(proposal.ballot(), state.committed.ballot)) {
             return true;
         }
-        if (!mayBeTruncating && hasCoordinatorTimedOut(proposal.ballot())) {
-            LogSummary summary = logSummary.get();
-            if (summary.getEpoch() < table.epoch.getEpoch()) {
+        if (decision == null) {
+            if (state.accepted != null && isTruncated(state.accepted.update)) {
+                return true;
+            }
+            if (!hasCoordinatorTimedOut(proposal.ballot()) || logSummary.get().getEpoch() < table.epoch.getEpoch()) {
                 return false;
             }
-            Optional<String> hazard =
-                    Optional.ofNullable(state.accepted).flatMap(accepted -> findCommitHazard(accepted.update, summary));
-            if (hazard.isPresent()) {
-                recordFailure(hazard.get());
-                return false;
+            // Deciding the proposal would pass it to the other replicas, and a later read at SERIAL would then commit
+            // it.
+            if (state.accepted != null
+                    && !state.accepted.update.isEmpty()
+                    && !checkUpdate(store, state.accepted.update)) {
+                return true;
             }
-            ConsistencyLevel consistency = proposal.ballot().flag() == Ballot.Flag.LOCAL
-                    ? ConsistencyLevel.LOCAL_SERIAL
-                    : ConsistencyLevel.SERIAL;
-            repair = PaxosRepair.create(consistency, proposal.key(), proposal.ballot(), table)
-                    .start();
+            decision = new PaxosDecision(table, proposal.key(), proposal.ballot(), state.promised);
         }
-        return false;
+        return decision.pollDecision()
+                .map(commit -> commit.update.isEmpty()
+                        || truncations.tryWrite(store, getWriteMillis(commit.update), () -> {
+                            if (checkUpdate(store, commit.update)) {
+                                PaxosState.commitDirect(commit);
+                            }
+                        }))
+                .orElse(false);
     }
 
     private void recordFailure(String reason) {
         failure = Optional.of(reason);
         proposals.clear();
-        if (repair != null) {
-            repair.cancelUnexceptionally();
-        }
     }
 
-    /** Returns the reason why committing {@code update} could damage the live table. */
-    private Optional<String> findCommitHazard(PartitionUpdate update, LogSummary summary) {
-        if (update.isEmpty()) {
-            return Optional.empty();
-        }
+    /**
+     * Returns whether to commit {@code update}, or false if it is too old for that and the table has it already.
+     *
+     * @throws UnsafeCommitException if the table lacks {@code update}, and its commit could damage the table
+     */
+    private boolean checkUpdate(ColumnFamilyStore store, PartitionUpdate update) {
         // The summary also takes a CREATE TABLE IF NOT EXISTS without effect for the creation.
         long creationEpoch =
-                Math.min(summary.getCreationEpochsOrDefault(table.id.toString(), 0), table.epoch.getEpoch());
+                Math.min(logSummary.get().getCreationEpochsOrDefault(table.id.toString(), 0), table.epoch.getEpoch());
         if (update.serializedAtEpoch != null && update.serializedAtEpoch.getEpoch() < creationEpoch) {
-            return Optional.of("a Paxos proposal is of an earlier table with the same ID");
+            throw new UnsafeCommitException("a Paxos proposal is of an earlier table with the same ID");
         }
         // The update is deserialized by column name, so a dropped column can resolve to a renamed key column.
         if (Iterables.any(update.columns(), ColumnMetadata::isPrimaryKeyColumn)) {
-            return Optional.of("a Paxos proposal writes a dropped column whose name a primary key column has taken");
+            throw new UnsafeCommitException(
+                    "a Paxos proposal writes a dropped column whose name a primary key column has taken");
         }
         // An update that only deletes rows has no timestamp here, and can undo no deletion.
-        if (update.maxTimestamp() == Long.MIN_VALUE) {
-            return Optional.empty();
+        if (update.maxTimestamp() == Long.MIN_VALUE
+                || System.currentTimeMillis() - getWriteMillis(update)
+                        < TimeUnit.SECONDS.toMillis(table.params.gcGraceSeconds)) {
+            return true;
         }
-        long ageMillis = System.currentTimeMillis() - TimeUnit.MICROSECONDS.toMillis(update.maxTimestamp());
-        if (ageMillis >= TimeUnit.SECONDS.toMillis(table.params.gcGraceSeconds)) {
-            return Optional.of("a Paxos proposal is older than gc_grace_seconds (" + table.params.gcGraceSeconds
-                    + "), so its commit could undo a deletion");
+        if (containsUpdate(store, update)) {
+            return false;
         }
-        return Optional.empty();
+        throw new UnsafeCommitException("a Paxos proposal is older than gc_grace_seconds ("
+                + table.params.gcGraceSeconds + "), so its commit could undo a deletion");
     }
 
-    /** A truncation flushes the table, and pauses its compaction until it has saved its record. */
-    private boolean mayBeTruncating() {
-        ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
-        return store != null
-                && (store.metric.pendingFlushes.getCount() > 0
-                        || !store.getCompactionStrategyManager().isActive());
+    /** Returns whether merging {@code update} would leave this replica's rows and tombstones as they are. */
+    private static boolean containsUpdate(ColumnFamilyStore store, PartitionUpdate update) {
+        NavigableSet<Clustering<?>> names = new TreeSet<>(store.getComparator());
+        update.forEach(row -> names.add(row.clustering()));
+        SinglePartitionReadCommand command = SinglePartitionReadCommand.create(
+                store.metadata(), FBUtilities.nowInSeconds(), update.partitionKey(), names);
+        try (ReadExecutionController controller = command.executionController();
+                UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
+            ImmutableBTreePartition stored = ImmutableBTreePartition.create(rows);
+            UnfilteredRowIterator before = stored.unfilteredIterator();
+            UnfilteredRowIterator after =
+                    UnfilteredRowIterators.merge(List.of(stored.unfilteredIterator(), update.unfilteredIterator()));
+            return before.partitionLevelDeletion().equals(after.partitionLevelDeletion())
+                    && before.staticRow().equals(after.staticRow())
+                    && Iterators.elementsEqual(before, after);
+        }
     }
 
-    /** Cassandra's own check compares microseconds with milliseconds, so a repair would bring truncated rows back. */
-    private boolean isTruncated(Ballot ballot) {
-        return TimeUnit.MICROSECONDS.toMillis(ballot.unixMicros()) < SystemKeyspace.getTruncatedAt(table.id);
+    /** Cassandra's own check compares microseconds with milliseconds, so a commit would bring truncated rows back. */
+    private boolean isTruncated(PartitionUpdate update) {
+        return !update.isEmpty() && getWriteMillis(update) < SystemKeyspace.getTruncatedAt(table.id);
     }
 
-    /** An earlier repair would contend with the client's request, and could make it time out. */
+    /** An update keeps its timestamp when {@link PaxosDecision} proposes it again under a later ballot. */
+    private static long getWriteMillis(PartitionUpdate update) {
+        return TimeUnit.MICROSECONDS.toMillis(update.stats().minTimestamp);
+    }
+
+    /** An earlier prepare would contend with the client's request, and could make it time out. */
     private boolean hasCoordinatorTimedOut(Ballot ballot) {
         long timeoutMillis = Math.max(
                 DatabaseDescriptor.getCasContentionTimeout(TimeUnit.MILLISECONDS),
@@ -243,6 +274,14 @@ final class PaxosCompletion implements TableCompletion {
     }
 
     private Optional<Ballot> findUncommittedBallot(DecoratedKey key) {
+        // The whole state includes the last commit, which may be of a dropped table with the same ID and other columns.
+        UntypedResultSet rows = QueryProcessor.executeInternal(
+                "SELECT proposal_ballot FROM system.paxos WHERE row_key = ? AND cf_id = ?",
+                key.getKey(),
+                table.id.asUUID());
+        if (rows.isEmpty() || !rows.one().has("proposal_ballot")) {
+            return Optional.empty();
+        }
         return Optional.ofNullable(loadState(key).accepted)
                 .filter(accepted -> !accepted.update.isEmpty())
                 .map(accepted -> accepted.ballot);

@@ -200,7 +200,7 @@ public final class PaxosProposals {
         return Keyspace.open(SchemaConstants.SYSTEM_KEYSPACE_NAME).getColumnFamilyStore(SystemKeyspace.PAXOS);
     }
 
-    private static Method findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
+    static Method findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
         try {
             Method method = owner.getDeclaredMethod(name, parameterTypes);
             method.setAccessible(true);

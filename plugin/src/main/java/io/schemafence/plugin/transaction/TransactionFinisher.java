@@ -24,14 +24,24 @@ import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** One node's part of the transaction barrier. See journal/transactions.md. */
-public final class TransactionFinisher {
+public final class TransactionFinisher implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
     /** By identity. Epochs share an unchanged KeyspaceMetadata object. */
     private static final Map<KeyspaceMetadata, Integer> ACCORD_TABLE_COUNTS =
             new MapMaker().weakKeys().makeMap();
 
-    private TransactionFinisher() {}
+    private final TruncationLock truncations = PaxosCompletion.createTruncationLock();
+    private final Supplier<LogSummary> logSummary;
+
+    public TransactionFinisher(Supplier<LogSummary> logSummary) {
+        this.logSummary = logSummary;
+    }
+
+    @Override
+    public void close() {
+        truncations.close();
+    }
 
     /** Returns empty if the node can know of no acknowledged transaction that is missing from its tables. */
     public static Optional<TransactionUse> describeUse(ClusterMetadata metadata) {
@@ -58,11 +68,8 @@ public final class TransactionFinisher {
     }
 
     /** Finishes the transactions of the tables that {@code selector} returns. One table's failure affects no other. */
-    public static FinishTransactionsResponse finishTransactions(
-            Function<ClusterMetadata, List<TableMetadata>> selector,
-            Supplier<LogSummary> logSummary,
-            boolean skipAccord,
-            Duration timeout)
+    public FinishTransactionsResponse finishTransactions(
+            Function<ClusterMetadata, List<TableMetadata>> selector, boolean skipAccord, Duration timeout)
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         FinishTransactionsResponse.Builder response =
@@ -72,7 +79,7 @@ public final class TransactionFinisher {
         accordFailure.ifPresent(response::setAccordFailure);
         ClusterMetadata metadata = ClusterMetadata.current();
         List<TableMetadata> tables = selector.apply(metadata);
-        List<TableCompletion> paxos = PaxosCompletion.findProposals(tables, logSummary, deadlineNanos);
+        List<TableCompletion> paxos = PaxosCompletion.findProposals(tables, logSummary, truncations, deadlineNanos);
         List<TableCompletion> accord = tables.stream()
                 .filter(table -> accordFailure.isEmpty() && table.requiresAccordSupport())
                 .<TableCompletion>map(table -> new AccordSync(metadata, table, deadlineNanos))

@@ -69,7 +69,6 @@ class NodeStateIT {
     /** journal/stale-paxos-state-stops-points.md */
     @Test
     @Order(2)
-    @ExpectedFailure("status with the Paxos state of a dropped table")
     void tableWithTheIdOfADroppedTableIsRestorable() {
         UUID tableId = UUID.randomUUID();
         cluster.executeDdl("CREATE TABLE shop.locks (id int PRIMARY KEY, note text) WITH ID = " + tableId);
@@ -90,7 +89,6 @@ class NodeStateIT {
     /** journal/paxos-repair-resurrects-purged-rows.md */
     @Test
     @Order(3)
-    @ExpectedFailure("status with a proposal older than gc_grace_seconds")
     void tableWithAnOldUnfinishedTransactionIsRestorable() {
         UUID tableId = UUID.randomUUID();
         cluster.executeDdl(

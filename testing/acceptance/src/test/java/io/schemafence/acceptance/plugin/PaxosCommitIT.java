@@ -6,7 +6,6 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.plugin.FinishTransactionsRequest;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -29,7 +28,7 @@ class PaxosCommitIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static final String MESSAGE_DELAY = "io.schemafence.testkit:type=MessageDelay";
-    private static final String REPAIR_VERB = "PAXOS2_REPAIR_REQ";
+    private static final String PREPARE_VERB = "PAXOS2_PREPARE_REQ";
     private static final List<Integer> KEYS = IntStream.range(0, 30).boxed().toList();
 
     private static TestCluster cluster;
@@ -106,6 +105,7 @@ class PaxosCommitIT {
         cluster.executeDdl(
                 RestoredKeys.describeKeyspace("blocked", 2), "CREATE TABLE blocked.other (id int PRIMARY KEY)");
         insertWithoutCommit(1, "blocked.items");
+        cluster.getNodes().forEach(node -> node.blockVerbs("PAXOS_COMMIT_REQ", PREPARE_VERB));
 
         JsonNode backup =
                 cluster.runCli("backup", "--include", "blocked.*", "--json").parseJson();
@@ -231,7 +231,7 @@ class PaxosCommitIT {
         createTableWithProposals("preceded");
         List<CassandraNode> peers = List.of(cluster.getNode(1), cluster.getNode(2));
         try {
-            peers.forEach(node -> delayVerb(node, REPAIR_VERB));
+            peers.forEach(node -> delayVerb(node, PREPARE_VERB));
             var completion = CompletableFuture.runAsync(
                     () -> finishTransactions(cluster.getNode(3), "preceded.items", Polling.TIMEOUT),
                     task -> new Thread(task).start());
@@ -239,18 +239,18 @@ class PaxosCommitIT {
                     "node 3 has started a repair",
                     () -> !peers.get(0)
                             .getJmx()
-                            .invoke(MESSAGE_DELAY, "countMessages", REPAIR_VERB)
+                            .invoke(MESSAGE_DELAY, "countMessages", PREPARE_VERB)
                             .orElseThrow()
                             .equals(0));
             setSnapshotLinksPerSecond(1);
             var truncation = cluster.getSession().executeAsync("TRUNCATE preceded.items");
             awaitLogMessage(cluster.getNodes(), "Truncating preceded.items with truncatedAt");
 
-            peers.forEach(node -> releaseVerb(node, REPAIR_VERB));
+            peers.forEach(node -> releaseVerb(node, PREPARE_VERB));
             completion.join();
             truncation.toCompletableFuture().join();
         } finally {
-            peers.forEach(node -> releaseVerb(node, REPAIR_VERB));
+            peers.forEach(node -> releaseVerb(node, PREPARE_VERB));
             setSnapshotLinksPerSecond(0);
         }
 
@@ -259,7 +259,6 @@ class PaxosCommitIT {
 
     /** journal/paxos-repair-races-with-truncation.md */
     @Test
-    @ExpectedFailure("rows after the truncation")
     void nodeThatATruncationReachesLateCommitsNothingOnItsPeers() {
         createTableWithProposals("delayed");
         CassandraNode lateNode = cluster.getNode(3);
@@ -277,6 +276,40 @@ class PaxosCommitIT {
         assertThat(cluster.executeOnNode(1, ConsistencyLevel.ALL, "SELECT id FROM delayed.items")
                         .all())
                 .as("rows after the truncation")
+                .isEmpty();
+    }
+
+    @Test
+    void nodeCommitsNothingOnOtherReplicas() {
+        createTableWithProposals("local");
+
+        finishTransactions(cluster.getNode(3), "local.items", Polling.TIMEOUT);
+
+        assertThat(List.of(2, 3).stream().map(number -> countLocalWrites(number, "local")))
+                .containsExactly(1L, 1L + KEYS.size());
+    }
+
+    /** Node 2 gets the proposals again, under ballots that are later than its truncation. */
+    @Test
+    void truncatedNodeDoesNotCommitWhatALateNodeProposedAgain() {
+        createTableWithProposals("reproposed");
+        CassandraNode lateNode = cluster.getNode(3);
+        delayVerb(lateNode, "TRUNCATE_REQ");
+        var truncation = cluster.getSession().executeAsync("TRUNCATE reproposed.items");
+        try {
+            awaitLogMessage(
+                    List.of(cluster.getNode(1), cluster.getNode(2)), "Truncate of reproposed.items is complete");
+            cluster.getNode(1).blockVerbs(PREPARE_VERB);
+            finishTransactions(lateNode, "reproposed.items", Polling.TIMEOUT);
+        } finally {
+            releaseVerb(lateNode, "TRUNCATE_REQ");
+        }
+        truncation.toCompletableFuture().join();
+
+        cluster.getNodes().forEach(node -> finishTransactions(node, "reproposed.items", Polling.TIMEOUT));
+
+        assertThat(cluster.executeOnNode(1, ConsistencyLevel.ALL, "SELECT id FROM reproposed.items")
+                        .all())
                 .isEmpty();
     }
 
@@ -323,6 +356,14 @@ class PaxosCommitIT {
                                 .addIncludes(table)
                                 .setTimeoutMillis(timeout.toMillis())
                                 .build());
+    }
+
+    private static Object countLocalWrites(int nodeNumber, String keyspace) {
+        return cluster.getNode(nodeNumber)
+                .getJmx()
+                .getAttribute(
+                        "org.apache.cassandra.metrics:type=Table,name=WriteLatency,scope=items,keyspace=" + keyspace,
+                        "Count");
     }
 
     private static void delayVerb(CassandraNode node, String verb) {
