@@ -20,11 +20,13 @@ import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.format.LogCut;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,16 +79,31 @@ final class CutPlan implements SnapshotPlan {
     public NodeSnapshot createSnapshot(
             SnapshotClient snapshots, CreateSnapshotRequest.Builder request, long maxPinBytes) throws IOException {
         if (lease.findRuns().isPresent()) {
+            CutRequest limits = scope.isPoint()
+                    ? createPointLimits()
+                    : CutRequest.newBuilder().setMaxPinBytes(maxPinBytes).build();
             return context.registry()
                     .callWithBases(
                             offered,
-                            cut -> snapshots.createSnapshot(
-                                    scope.hostId(),
-                                    request.setCut(cut.setPoint(scope.isPoint()).setMaxPinBytes(maxPinBytes))));
+                            cut -> snapshots.createSnapshot(scope.hostId(), request.setCut(cut.mergeFrom(limits))));
         } else if (scope.isPoint()) {
             throw new AgentException(AgentException.Kind.REFUSED, "the node stores no log");
         }
         return snapshots.createSnapshot(scope.hostId(), request);
+    }
+
+    /** The survey also finds the tables whose bases have become invalid since the last refresh. */
+    private CutRequest createPointLimits() {
+        Set<TableId> fallbackIds = new HashSet<>(offered.listTablesWithoutBase());
+        TableSurvey.read(lease, context, true).ifPresent(survey -> fallbackIds.addAll(survey.listFallbackTables()));
+        return CutRequest.newBuilder()
+                .setPoint(true)
+                .setMaxPinBytes(RefreshPolicy.computePointBytes(
+                        refresher.getConfiguration().getMaxBytesPerSecond()))
+                .addAllStoredNameHashes(offered.selectTables(fallbackIds)
+                        .discardUnusableEntries(pinnedObjects)
+                        .listNameHashes())
+                .build();
     }
 
     @Override

@@ -36,6 +36,14 @@ final class RefreshPolicy {
     /** Half of the lowest gc_grace_seconds of a table with a base. */
     private static final Duration EXPIRING_UPLOAD_TIMEOUT = Duration.ofMinutes(5);
 
+    /** Recovery points omit a table without a base while much of it is unstored. */
+    private static final Duration INELIGIBLE_UPLOAD_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Two seconds at the highest rate that a deadline can demand. */
+    private static final long MAX_POINT_BYTES = 256 << 20;
+
+    private static final int POINT_UPLOAD_SECONDS = 2;
+
     private static final Duration MAX_BACKOFF = Duration.ofMinutes(5);
 
     /** The agent's heap and the time of a cut grow with the entries. This is about the SSTable count of a large node. */
@@ -69,8 +77,16 @@ final class RefreshPolicy {
         return switch (kind) {
             case BASE_RENEWAL -> Comparators.max(timeout, maxAge.dividedBy(SLOT_COUNT));
             case EXPIRING_BASES -> Comparators.min(timeout, EXPIRING_UPLOAD_TIMEOUT);
-            case MISSING_BASES, ADDED_SSTABLES, INELIGIBLE_TABLES -> timeout;
+            case INELIGIBLE_TABLES -> Comparators.min(timeout, INELIGIBLE_UPLOAD_TIMEOUT);
+            case MISSING_BASES, ADDED_SSTABLES -> timeout;
         };
+    }
+
+    /** Returns how many bytes of snapshots a recovery point may upload under the operator's cap, which is 0 if there is none. */
+    static long computePointBytes(long maxBytesPerSecond) {
+        return maxBytesPerSecond == 0
+                ? MAX_POINT_BYTES
+                : Math.min(MAX_POINT_BYTES / POINT_UPLOAD_SECONDS, maxBytesPerSecond) * POINT_UPLOAD_SECONDS;
     }
 
     /** Returns the longest delay for a table that needs a new base again and again. */

@@ -82,6 +82,13 @@ record SavedState(String logId, EntrySet entries) {
         return entries.listTablesWithoutBase();
     }
 
+    /** Costs a step for each entry. */
+    List<Long> listNameHashes() {
+        return entries.streamEntries()
+                .map(entry -> entry.getSummary().nameHash())
+                .toList();
+    }
+
     /** Returns the tables whose entries differ from those in {@code other}, if only in their segments. */
     Set<TableId> listChangedTables(SavedState other) {
         return entries.listChangedTables(other.entries);

@@ -55,7 +55,7 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
     }
 
     private SavedState selectValidBases() {
-        Set<TableId> invalidIds = new HashSet<>(listTables(cause -> true));
+        Set<TableId> invalidIds = new HashSet<>(listFallbackTables());
         fallbacks.getAbsentTableIdsList().forEach(id -> invalidIds.add(TableId.fromBytes(id)));
         return state.discardBases(invalidIds);
     }
@@ -71,6 +71,10 @@ record TableSurvey(SavedState state, FallbackTables fallbacks) {
                 ? pruned
                 : pruned.discardBases(Set.copyOf(
                         Maps.filterValues(pruned.listBases(), isExpired::test).keySet()));
+    }
+
+    List<TableId> listFallbackTables() {
+        return listTables(cause -> true);
     }
 
     List<TableId> listTablesWithoutBase() {

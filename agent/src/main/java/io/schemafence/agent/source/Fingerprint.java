@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.DataEntry;
+import io.schemafence.protocol.plugin.EntryNames;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,9 +29,7 @@ public record Fingerprint(long high, long low) {
 
     /** Returns what all versions of an entry have in common, and what a reused SSTable name has in common with them. */
     public static long hashName(DataEntry entry) {
-        return compute(hasher -> hasher.putBytes(entry.getTableId().toByteArray())
-                        .putUnencodedChars(entry.getIndexName() + "/" + entry.getName()))
-                .high;
+        return EntryNames.hashName(entry.getTableId(), entry.getIndexName(), entry.getName());
     }
 
     public static Fingerprint fromBytes(ByteString bytes) {

@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.id.AttemptId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.EntryNames;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PinnedMemtableImage;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
@@ -18,7 +19,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +34,6 @@ public final class PluginSnapshot implements SnapshotSource {
             Set.of("Summary.db", "Filter.db", "TOC.txt", "Digest.crc32", "CRC.db");
 
     private static final String SAI_COMPONENT_PREFIX = "SAI+";
-    private static final int IMAGE_NAME_BYTES = 16;
 
     private final PluginClient plugin;
     private final AttemptId attemptId;
@@ -133,7 +132,7 @@ public final class PluginSnapshot implements SnapshotSource {
 
     private static SourceEntry describeImage(PinnedEntry entry, DataEntry.Builder builder) {
         PinnedMemtableImage image = entry.getMemtableImage();
-        String name = "memtable-" + HexFormat.of().formatHex(image.getSha256().toByteArray(), 0, IMAGE_NAME_BYTES);
+        String name = EntryNames.createImageName(image.getSha256());
         DataEntry description =
                 builder.setKind(DataEntry.Kind.MEMTABLE_IMAGE).setName(name).build();
         // With the CRC-32, no extent is reused that was stored without one.

@@ -49,6 +49,9 @@ final class BackupContext {
     /** The listing pages that all nodes together may read for one backup. Tests set 0, as in a large cluster. */
     private static final int AUDIT_PAGE_BUDGET = Integer.getInteger("schemafence.audit_page_budget", 32);
 
+    /** The time to which a recovery point's uploads are paced. It adds to the age of the newest point. */
+    private static final long POINT_UPLOAD_MILLIS = 3_000;
+
     final BackupDependencies dependencies;
     final BackupId id;
     final String managerId;
@@ -275,7 +278,10 @@ final class BackupContext {
                         sources.partialUploads().stream().map(BackupId::value).toList())
                 .addAllDamagedKeys(sources.damagedKeys())
                 .setTimeoutMillis(
-                        Math.max(1, remainingTime.minus(loop.getTime()).toMillis()))
+                        id.isPoint()
+                                ? POINT_UPLOAD_MILLIS
+                                : Math.max(
+                                        1, remainingTime.minus(loop.getTime()).toMillis()))
                 .setMaxBytesPerSecond(getRateLimit())
                 .setBackupIntervalMillis(computeIntervalMillis(sources))
                 .setAllowPackCopies(!id.isPoint())

@@ -67,6 +67,11 @@ final class BackupProcedure {
         schemaWriter = new SchemaWriter(context);
     }
 
+    /** Makes the result omit the tables that Accord manages, without waiting for its sync point. */
+    void skipAccord() {
+        transactions.skipAccord();
+    }
+
     /** Returns what to commit. Its root manifest is stored, and so is every object that it references. */
     AuditedBackup runBackup(List<ClusterMember> members) throws InterruptedException {
         progress.trackNodes(loop, nodes);

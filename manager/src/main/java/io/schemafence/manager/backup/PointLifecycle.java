@@ -12,6 +12,7 @@ import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.PointSeries;
+import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.RecordHeader;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.Refusal;
@@ -36,6 +37,7 @@ public final class PointLifecycle {
     private final BackupDependencies dependencies;
     private final String managerId;
     private final Clock clock;
+    private final AccordBackoff accordBackoff = new AccordBackoff();
     private Optional<BackupEntry> previousPoint = Optional.empty();
 
     public PointLifecycle(BackupDependencies dependencies, String managerId, Clock clock) {
@@ -66,11 +68,21 @@ public final class PointLifecycle {
         NodeGroup nodes = new NodeGroup(context);
         BackupProgress progress = new BackupProgress();
         try {
-            AuditedBackup backup = new BackupProcedure(context, nodes, progress).runBackup(contact.getMembersList());
+            BackupProcedure procedure = new BackupProcedure(context, nodes, progress);
+            if (!accordBackoff.isSyncDue()) {
+                procedure.skipAccord();
+            }
+            AuditedBackup backup = procedure.runBackup(contact.getMembersList());
+            accordBackoff.recordPoint(
+                    backup.outcome().unrestorableTables().reasonsByGlob().containsValue(ReasonCode.ACCORD_TABLE));
             progress.beginStep("commit");
             previousPoint = Optional.of(publishPoint(context, series, start, backup));
             progress.beginStep("done");
             LOGGER.debug("Recovery point {} is {} ({})", id, backup.outcome().status(), progress.formatStepDurations());
+        } catch (BackupFailedException e) {
+            // If all tables are Accord's, a point without the sync point fails too.
+            accordBackoff.recordPoint(e.getReason().code() == ReasonCode.ACCORD_TABLE);
+            throw e;
         } finally {
             List<ClusterMember> members = nodes.getMembers();
             dependencies.storeExecutor().execute(() -> BackupLifecycle.releaseNodes(dependencies, id, members));

@@ -37,6 +37,9 @@ final class TransactionBarrier {
     private static final int MAX_TIMEOUT_SECONDS = 300;
     private static final int SECONDS_PER_ACCORD_TABLE = 3;
 
+    /** Accord's sync point takes about 7 s. A recovery point omits the tables that are unfinished after this. */
+    private static final Duration POINT_TIMEOUT = Duration.ofSeconds(12);
+
     /** After this, the snapshots and uploads start, and the snapshots are repeated later. */
     private static final Duration MAX_INITIAL_WAIT = Duration.ofSeconds(1);
 
@@ -59,10 +62,15 @@ final class TransactionBarrier {
     private final NodeGroup nodes;
     private final Map<HostId, NodeCall> calls = new TreeMap<>();
     private final Set<NodeCall> lateCalls = new HashSet<>();
+    private boolean skipsAccord;
 
     TransactionBarrier(BackupContext context, NodeGroup nodes) {
         this.context = context;
         this.nodes = nodes;
+    }
+
+    void skipAccord() {
+        skipsAccord = true;
     }
 
     /** Tries to pass the barrier before the first snapshots, if the node that listed the members uses transactions. */
@@ -143,14 +151,18 @@ final class TransactionBarrier {
     }
 
     private void callNode(NodeCall call, String endpoint, TransactionUse use) {
-        Duration timeout = Duration.ofSeconds(Ints.constrainToRange(
-                SECONDS_PER_ACCORD_TABLE * use.getAccordTableCount(), MIN_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS));
+        Duration timeout = context.id.isPoint()
+                ? POINT_TIMEOUT
+                : Duration.ofSeconds(Ints.constrainToRange(
+                        SECONDS_PER_ACCORD_TABLE * use.getAccordTableCount(),
+                        MIN_TIMEOUT_SECONDS,
+                        MAX_TIMEOUT_SECONDS));
         call.callCount++;
         call.pending = true;
         FinishTransactionsRequest request = FinishTransactionsRequest.newBuilder()
                 .addAllIncludes(context.parameters.selection().includes())
                 .addAllExcludes(context.parameters.selection().excludes())
-                .setSkipAccord(context.id.isPoint())
+                .setSkipAccord(skipsAccord)
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
         context.loop.onCompletion(

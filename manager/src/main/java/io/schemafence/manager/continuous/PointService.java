@@ -84,7 +84,8 @@ public final class PointService {
         dueTime = dueTime.or(() -> Optional.of(time));
         if (time.compareTo(dueTime.orElseThrow()) >= 0) {
             Optional<BackupId> id = takePoint();
-            dueTime = Optional.of(time.plus(interval.get()));
+            dueTime = Optional.of(time.plus(SeriesRotation.computePointDistance(
+                    interval.get(), monotonicClock.get().minus(time))));
             id.ifPresent(newest -> expireSeries(state -> selectOutsideWindow(state, newest)));
         }
         return Comparators.min(

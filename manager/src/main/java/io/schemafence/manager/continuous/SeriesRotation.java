@@ -28,6 +28,9 @@ public final class SeriesRotation {
     private static final Duration MAX_POINT_INTERVAL = Duration.ofSeconds(30);
     private static final int MIN_POINT_COUNT = 10;
 
+    /** The newest point's age reaches the distance between two points plus the duration of the second. */
+    private static final Duration USUAL_POINT_DURATION = Duration.ofSeconds(2);
+
     /** A series lasts an hour at most unless points stop. Neither that nor a clock jump may count as a whole window. */
     private static final Duration MAX_SERIES_DURATION = Duration.ofHours(2);
 
@@ -38,6 +41,13 @@ public final class SeriesRotation {
         return findActivePolicy(state)
                 .map(policy ->
                         Comparators.min(MAX_POINT_INTERVAL, policy.window().dividedBy(MIN_POINT_COUNT)));
+    }
+
+    /** Returns the time from the start of a point that took {@code duration} to the next, which will probably take as long. */
+    static Duration computePointDistance(Duration interval, Duration duration) {
+        return Comparators.max(
+                interval.dividedBy(2),
+                Comparators.min(interval, interval.plus(USUAL_POINT_DURATION).minus(duration)));
     }
 
     /**

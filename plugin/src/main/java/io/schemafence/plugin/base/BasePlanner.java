@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Compares the agent's bases with the node's tables. It waits for no operation of Cassandra. Thread-safe. */
@@ -46,6 +47,11 @@ public final class BasePlanner implements AutoCloseable {
 
     public BaseEntries getEntries() {
         return entries;
+    }
+
+    /** See {@link MutationLog#isSelected}. */
+    public boolean isLogged(TableMetadata table) {
+        return log.isSelected(table);
     }
 
     /** See {@link BaseVersions#registerBases}. */

@@ -4,6 +4,7 @@ import io.schemafence.plugin.spool.Spool;
 import io.schemafence.plugin.spool.SpoolRegion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,6 +66,43 @@ public final class MemtableCapture {
         }
     }
 
+    /** Passes the retained images of earlier captures to {@code consumer}, and reads no memtable. */
+    public void retainImages(ColumnFamilyStore store, Consumer<MemtableImage> consumer) {
+        for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
+            capturesByMemtableId.computeIfPresent(memtable.getMemtableId(), (memtableId, capture) -> {
+                capture.retainImages().forEach(consumer);
+                return capture;
+            });
+        }
+    }
+
+    /** Assumes that each write has changed an equal share of its memtable. */
+    public CaptureEstimate estimateCapture(ColumnFamilyStore store) {
+        List<MemtableImage> keptImages = new ArrayList<>();
+        long scannedBytes = 0;
+        long changedBytes = 0;
+        for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
+            CapturedMemtable previous = capturesByMemtableId.get(memtable.getMemtableId());
+            long operationCount = memtable.operationCount();
+            long capturedCount = 0;
+            if (previous != null && (previous.operationCount() == operationCount || isExtensible(previous))) {
+                keptImages.addAll(previous.images());
+                capturedCount = previous.operationCount();
+            }
+            if (operationCount > capturedCount) {
+                long liveBytes = memtable.getLiveDataSize();
+                scannedBytes += liveBytes;
+                changedBytes += (long)
+                        ((double) liveBytes * (double) (operationCount - capturedCount) / (double) operationCount);
+            }
+        }
+        return new CaptureEstimate(keptImages, scannedBytes, changedBytes);
+    }
+
+    private boolean isExtensible(CapturedMemtable capture) {
+        return capture.isWorthExtending() && imageCount.get() < MAX_IMAGE_COUNT;
+    }
+
     /**
      * Makes the images of {@code output} readable, and offers them to later captures. A capture is not kept if the one
      * that it extends has been removed or replaced meanwhile.
@@ -100,7 +138,7 @@ public final class MemtableCapture {
             CaptureOutput output,
             Runnable yieldPoint)
             throws IOException {
-        boolean extend = previous != null && previous.isWorthExtending() && imageCount.get() < MAX_IMAGE_COUNT;
+        boolean extend = previous != null && isExtensible(previous);
         CapturedMemtable capture;
         try (MemtableGuard guard = new MemtableGuard(store, memtable, yieldPoint)) {
             guard.acquire();

@@ -6,6 +6,7 @@ import io.schemafence.plugin.base.BasePlan;
 import io.schemafence.plugin.base.BasePlanner;
 import io.schemafence.plugin.base.KnownBases;
 import io.schemafence.plugin.base.TableFilter;
+import io.schemafence.plugin.memtable.MemtableCapture;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.log.CutRequest;
 import io.schemafence.protocol.log.CutResult;
@@ -39,9 +40,11 @@ final class CutProcedure implements AutoCloseable {
     private final BasePlanner planner;
     private final SstablePinner sstables;
     private final BaseEntries entries;
+    private final PointLimits pointLimits;
     private final WriteBarrier writes = new WriteBarrier();
 
-    CutProcedure(BasePlanner planner, SstablePinner sstables) {
+    CutProcedure(BasePlanner planner, SstablePinner sstables, MemtableCapture memtables) {
+        pointLimits = new PointLimits(memtables, planner::isLogged);
         this.sstables = sstables;
         this.planner = planner;
         entries = planner.getEntries();
@@ -69,7 +72,9 @@ final class CutProcedure implements AutoCloseable {
                         ? planner.planRenewal(request, bases, schema)
                         : planner.planCut(request, bases, schema, filter))
                 .map(unlimited -> {
-                    BasePlan plan = PinLimits.limitPlan(unlimited, request);
+                    BasePlan plan = request.getPoint()
+                            ? pointLimits.limitPlan(unlimited, request)
+                            : PinLimits.limitPlan(unlimited, request);
                     snapshot.setCutSchema(plan.schema());
                     plan.reusedTables().forEach(reused -> addReusedTable(snapshot, reused));
                     boolean keepsNewBases =

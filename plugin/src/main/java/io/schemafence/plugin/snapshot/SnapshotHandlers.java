@@ -60,7 +60,8 @@ public final class SnapshotHandlers implements AutoCloseable {
         SstablePinner sstables = new SstablePinner(handles, indexFiles);
         memtables = new MemtableCapture(new Spool(spoolDirectory), handles);
         this.planner = planner;
-        procedure = new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables), converter);
+        procedure =
+                new SnapshotProcedure(memtables, sstables, new CutProcedure(planner, sstables, memtables), converter);
         rawSchema = new RawSchemaDump(sstables, converter, spoolDirectory);
         snapshots = Snapshots.start(memtables, planner, indexFiles);
         drainHook.registerHook();

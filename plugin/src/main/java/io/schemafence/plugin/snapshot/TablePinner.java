@@ -22,6 +22,9 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 
 /** Adds one table's memtables, SSTables and definition to a snapshot. */
 final class TablePinner {
+    /** A renewal captures more changed rows than this, so that they do not exceed what a recovery point uploads. */
+    private static final long MAX_UNCAPTURED_BYTES = 64 << 20;
+
     private final MemtableCapture memtables;
     private final SstablePinner sstables;
 
@@ -41,9 +44,11 @@ final class TablePinner {
             if (store == null) {
                 return false;
             }
-            if (task.includesMemtables()) {
+            if (task.includesMemtables() || memtables.estimateCapture(store).changedBytes() > MAX_UNCAPTURED_BYTES) {
                 pinData(snapshot, task, store, output, yieldPoint, pins);
             } else {
+                // The agent replaces the table's entries with these, and the next cut needs the images again.
+                memtables.retainImages(store, image -> pins.add(new ImagePin(table.id, image)));
                 sstables.pinTable(store, pins);
             }
             // Read after the pins, the definition describes every column that they hold.

@@ -74,8 +74,9 @@ public final class TransactionFinisher implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         FinishTransactionsResponse.Builder response =
                 FinishTransactionsResponse.newBuilder().setProcessStartMillis(getProcessStartMillis());
-        Optional<String> accordFailure =
-                skipAccord ? Optional.of("a recovery point runs no sync point") : prepareAccord();
+        Optional<String> accordFailure = skipAccord
+                ? Optional.of("recovery points skip the sync point, because the last ones failed")
+                : prepareAccord();
         accordFailure.ifPresent(response::setAccordFailure);
         ClusterMetadata metadata = ClusterMetadata.current();
         List<TableMetadata> tables = selector.apply(metadata);

@@ -25,12 +25,14 @@ import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.s3.S3Server;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +53,14 @@ class RecoveryPointIT {
 
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final String COUNTERS = "shop.counters";
+
+    /** It has no base, and after the last backup it has more changed rows than a point uploads under the rate limit. */
+    private static final String BLOBS = "scratch.blobs";
+
+    private static final int ROW_BYTES = 256 << 10;
+
+    /** These rows exceed the 2 MiB that a point uploads at 1 MiB/s. */
+    private static final int LARGE_ROW_COUNT = 12;
 
     private static final Map<Integer, Instant> ACKNOWLEDGMENT_TIMES = new ConcurrentHashMap<>();
     private static TestCluster target;
@@ -87,8 +97,17 @@ class RecoveryPointIT {
         source.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}",
                 "CREATE TABLE shop.orders (k int PRIMARY KEY, v int)",
-                "CREATE TABLE " + COUNTERS + " (k int PRIMARY KEY, n counter)");
+                "CREATE TABLE " + COUNTERS + " (k int PRIMARY KEY, n counter)",
+                "CREATE KEYSPACE scratch WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2} AND durable_writes = false",
+                "CREATE TABLE scratch.notes (k int PRIMARY KEY, v blob)",
+                "CREATE TABLE " + BLOBS + " (k int PRIMARY KEY, v blob)");
         source.executeCql("UPDATE " + COUNTERS + " SET n = n + 7 WHERE k = 1");
+        source.executeCql("DELETE FROM " + COUNTERS + " WHERE k = 2");
+        writeBlobs(source, BLOBS, 0, 1);
+        writeBlobs(source, "scratch.notes", 0, LARGE_ROW_COUNT);
+        source.getNodes()
+                .forEach(node -> node.runNodetool("flush", "scratch", "notes").requireSuccess());
+        writeBlobs(source, "scratch.notes", LARGE_ROW_COUNT, 2 * LARGE_ROW_COUNT);
         String firstBackupId = takeBackup(source);
         AtomicBoolean stopped = new AtomicBoolean();
         CompletableFuture<Void> writer = CompletableFuture.runAsync(
@@ -97,6 +116,17 @@ class RecoveryPointIT {
             String firstPointId = awaitNewPoint(source);
             backupId = takeBackup(source);
             source.runJson("expire", firstBackupId, "--yes");
+            source.runJson("rate-limit", "1MiB/s");
+            ContinuousBackups.configureAgents(source);
+            writeBlobs(source, "scratch.notes", 2 * LARGE_ROW_COUNT, 2 * LARGE_ROW_COUNT + 1);
+            source.executeCql("UPDATE " + COUNTERS + " SET n = n + 1 WHERE k = 1");
+            assertThat(source.runJson("show", ContinuousBackups.awaitNewPoint(source))
+                            .path("status")
+                            .asText())
+                    .isEqualTo("restorable");
+            // One write, so that no point can store a part of it.
+            source.executeCql(
+                    "INSERT INTO " + BLOBS + " (k, v) VALUES (1, ?)", createBlob(1, 2 * LARGE_ROW_COUNT * ROW_BYTES));
             source.executeDdl("ALTER TABLE shop.orders ADD note text");
             source.executeCql("UPDATE shop.orders SET note = 'new column' WHERE k = 0");
             source.getManager(1).kill();
@@ -136,8 +166,8 @@ class RecoveryPointIT {
     @Test
     @Order(1)
     void commandsReadThePointFromTheRepository() throws IOException {
-        assertThat(window.path("omitted_tables")).map(JsonNode::asText).containsExactly(COUNTERS);
-        assertThat(target.runCli("status").stdout()).contains(pointId, COUNTERS);
+        assertThat(window.path("omitted_tables")).map(JsonNode::asText).containsExactly(BLOBS);
+        assertThat(target.runCli("status").stdout()).contains(pointId, BLOBS);
         assertThat(target.runCli("list", "--recovery-window").stdout())
                 .contains(window.path("earliest_id").asText(), pointId);
         JsonNode point = target.runJson("show", "latest-point");
@@ -149,16 +179,16 @@ class RecoveryPointIT {
         Path directory = FIXTURE.createDirectory();
         JsonNode download = target.runJson("download", pointId, "--output-directory", directory.toString());
 
-        assertThat(download.path("warnings").toString()).contains(COUNTERS);
+        assertThat(download.path("warnings").toString()).contains(BLOBS);
         assertThat(Files.readString(directory.resolve("schema.cql")))
-                .contains("orders", "late")
-                .doesNotContain("counters");
+                .contains("orders", "late", "counters", "notes")
+                .doesNotContain("blobs");
     }
 
     @Test
     @Order(2)
     void newestPointRestoresEveryWriteThatWasAcknowledgedBeforeIt() {
-        assertRefused("omits the tables [" + COUNTERS + "]", "restore", pointId);
+        assertRefused("omits the tables [" + BLOBS + "]", "restore", pointId);
         assertThat(target.runJson("restore", "latest", "--dry-run")
                         .path("warnings")
                         .toString())
@@ -182,13 +212,22 @@ class RecoveryPointIT {
                 .hasSize(1);
         assertThat(target.executeCql("SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'shop'"))
                 .map(row -> row.getString(0))
-                .containsExactly("late", "orders");
+                .containsExactly("counters", "late", "orders");
+        assertThat(target.executeCql("SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'scratch'"))
+                .map(row -> row.getString(0))
+                .containsExactly("notes");
+        assertThat(target.executeCql("SELECT n FROM " + COUNTERS))
+                .map(row -> row.getLong(0))
+                .containsExactly(8L);
+        assertThat(target.executeCql("SELECT k, v FROM scratch.notes").all())
+                .hasSize(2 * LARGE_ROW_COUNT + 1)
+                .allMatch(row -> createBlob(row.getInt(0), ROW_BYTES).equals(row.getByteBuffer(1)));
     }
 
     @Test
     @Order(3)
     void replacementLeavesAnOmittedTableAlone() {
-        target.runJson("restore", backupId, "--include", COUNTERS);
+        target.runJson("restore", backupId, "--include", BLOBS);
         target.executeCql("INSERT INTO shop.late (k) VALUES (2)");
 
         target.runJson(
@@ -203,8 +242,9 @@ class RecoveryPointIT {
                 "--yes");
 
         assertThat(readRows(target, "shop.late")).hasSize(1);
-        assertThat(target.executeCql("SELECT n FROM " + COUNTERS).one().getLong(0))
-                .isEqualTo(7);
+        assertThat(target.executeCql("SELECT k FROM " + BLOBS))
+                .map(row -> row.getInt(0))
+                .containsExactly(0);
     }
 
     @Test
@@ -233,6 +273,18 @@ class RecoveryPointIT {
 
         assertThat(target.runJson("show", pointId).path("status").asText()).isEqualTo("damaged");
         assertRefused("is damaged", "restore", pointId, "--include", "shop.late", "--rename", "shop.late=shop.copy");
+    }
+
+    private static void writeBlobs(TestCluster cluster, String table, int firstKey, int endKey) {
+        for (int key = firstKey; key < endKey; key++) {
+            cluster.executeCql("INSERT INTO " + table + " (k, v) VALUES (?, ?)", key, createBlob(key, ROW_BYTES));
+        }
+    }
+
+    private static ByteBuffer createBlob(int seed, int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        new Random(seed).nextBytes(bytes);
+        return ByteBuffer.wrap(bytes);
     }
 
     private static void writeRows(TestCluster source, AtomicBoolean stopped) {

@@ -100,7 +100,7 @@ class AddedSstablesIT {
 
         for (boolean isStored : List.of(false, true)) {
             CreateSnapshotRequest.Builder request = cuts.describeCut("shop.large").toBuilder();
-            request.getCutBuilder().setPoint(true);
+            request.getCutBuilder().setPoint(true).setMaxPinBytes(8 << 20);
             try (OpenSnapshot point = plugin.openSnapshot(request.build())) {
                 assertThat(cuts.listReusedIds(point.pinned().getCutResult()).contains(tableId))
                         .isEqualTo(isStored);

@@ -72,10 +72,7 @@ class CompatibilityModeIT {
                         .findValuesAsText("cause")
                         .contains("compatibility_mode"));
         assertThat(cluster.runCli("status", "--json").parseJson().path("problems"))
-                .as("problems besides that no point is taken while every table falls back")
-                .allMatch(problem -> problem.path("message")
-                        .asText()
-                        .matches("Task recovery-points .* the recovery point omits it .*"));
+                .isEmpty();
         assertThat(readLogStatus(cluster, cluster.getAgent(1)).getGapCount()).isZero();
 
         cluster.executeCql(batch.formatted(11));
