@@ -121,6 +121,15 @@ groups:
           summary: "No recovery point is younger than two minutes"
           description: "A disaster would cost more writes. 'schemafence status' has the last error of the task recovery-points."
 
+      # No "for" clause: the metric already covers five minutes.
+      - alert: SchemafenceTableStale
+        expr: max by (job) (schemafence_stale_tables) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} tables have been in no recovery point or backup for five minutes"
+          description: "A disaster would cost their writes since the last backup. 'schemafence status' names them."
+
       # No "for" clause: the next backup clears this problem, and the points stay lost.
       - alert: SchemafenceRecoveryPointsLost
         expr: max by (job) (schemafence_problems{code="points_lost"}) > 0
@@ -199,7 +208,7 @@ groups:
           max by (job, code) (schemafence_problems{
           code!~"cluster_unreachable|repository_unusable|catalog_damaged|foreign_repository|table_not_restorable|backup_overdue",
           code!~"data_lost|recovery_pending|retention_mismatch|points_lost|continuous_mismatch|certificate_expiring",
-          code!~"backup_damaged|cms_quorum_lost|node_down|agent_unreachable|log_lagging|bases_late|point_overdue|schedule_paused|task_failing"}) > 0
+          code!~"backup_damaged|cms_quorum_lost|node_down|agent_unreachable|log_lagging|bases_late|point_overdue|table_stale|schedule_paused|task_failing"}) > 0
         for: 15m
         labels:
           severity: warning

@@ -24,6 +24,22 @@ tests:
               description: Backups take longer. Run 'schemafence status', and read the agent's log.
       - {alertname: SchemafenceLogLagging, eval_time: 30m}
 
+  - name: stale tables alert at once, and resolve
+    interval: 1m
+    input_series:
+      - series: schemafence_stale_tables{job="j", instance="m1"}
+        values: 0x4 2000x4 0x5
+    alert_rule_test:
+      - {alertname: SchemafenceTableStale, eval_time: 4m}
+      - alertname: SchemafenceTableStale
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: j, severity: warning}
+            exp_annotations:
+              summary: 2000 tables have been in no recovery point or backup for five minutes
+              description: A disaster would cost their writes since the last backup. 'schemafence status' names them.
+      - {alertname: SchemafenceTableStale, eval_time: 10m}
+
   - name: late bases alert after half an hour, and resolve
     interval: 1m
     input_series:

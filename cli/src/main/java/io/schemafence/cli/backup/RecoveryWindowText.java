@@ -1,11 +1,14 @@
 package io.schemafence.cli.backup;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
 
 /** Renders the field {@code recovery_window}. */
 public final class RecoveryWindowText {
+    private static final int MAX_NAMED_TABLE_COUNT = 10;
+
     private RecoveryWindowText() {}
 
     /** Adds the rows that describe {@code window}, which may be null or missing. */
@@ -19,8 +22,14 @@ public final class RecoveryWindowText {
                         formatRange(window.path("earliest"), window.path("latest")) + ", points: "
                                 + window.path("point_count").asInt()
                                 + (window.path("held").asBoolean() ? ", held" : ""))
-                .addRow("Newest point", window.path("latest_id"))
-                .addRowIfPresent("Omitted tables", window.path("omitted_tables"));
+                .addRow("Newest point", window.path("latest_id"));
+        JsonNode omitted = window.path("omitted_tables");
+        if (!omitted.isEmpty()) {
+            table.addRow(
+                    "Omitted tables",
+                    omitted.valueStream().limit(MAX_NAMED_TABLE_COUNT).map(JsonNode::asText).collect(Collectors.joining(", "))
+                            + (omitted.size() > MAX_NAMED_TABLE_COUNT ? ", and " + (omitted.size() - MAX_NAMED_TABLE_COUNT) + " more" : ""));
+        }
         window.path("gaps").forEach(gap -> table.addRow("Gap", formatRange(gap.path("from"), gap.path("to"))));
     }
 

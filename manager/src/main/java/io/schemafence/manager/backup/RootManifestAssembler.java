@@ -90,6 +90,8 @@ final class RootManifestAssembler {
                 .setClusterName(anyNode.getClusterName())
                 .setPartitioner(anyNode.getPartitioner())
                 .addAllRoleCopies(roleCopies)
+                .setHasTruncations(true)
+                .addAllTruncations(TruncationCheck.listNewestRecords(fenced.truncations().lastStates()))
                 .addAllIncludes(selection.includes())
                 .addAllExcludes(selection.excludes());
         fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));

@@ -1,5 +1,7 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.protocol.format.TableTruncation;
+import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -75,6 +77,18 @@ final class TruncationCheck {
                     .forEach(truncation -> tableIds.add(TableId.fromBytes(truncation.getTableId())));
         }
         return tableIds;
+    }
+
+    /** Returns the newest record of each table that one of {@code states} has, in the order of the tables' IDs. */
+    static List<TableTruncation> listNewestRecords(List<NodeState> states) {
+        Map<TableId, Long> millisByTable = new TreeMap<>();
+        states.stream()
+                .map(NodeState::getTruncationsList)
+                .flatMap(List::stream)
+                .forEach(truncation -> millisByTable.merge(TableId.fromBytes(truncation.getTableId()), truncation.getTruncatedAtMillis(), Math::max));
+        return millisByTable.entrySet().stream()
+                .map(entry -> TableTruncation.newBuilder().setTableId(entry.getKey().toBytes()).setTruncatedAtMillis(entry.getValue()).build())
+                .toList();
     }
 
     private static long computeAgeMillis(NodeState state, TruncationRecord truncation) {

@@ -137,6 +137,10 @@ final class StatusProblems {
         problems.addAll(results.findProblems(nodes, expectsPoints, now));
     }
 
+    void checkStaleTables(StaleTables tables) {
+        tables.findProblem().ifPresent(problems::add);
+    }
+
     void checkReplicas(List<NodeState> states) {
         GapAlerts.findReplicas(states)
                 .forEach(replica -> addProblem("replica_lacks_data", replica.message(), replica.remedy()));

@@ -1,5 +1,6 @@
 package io.schemafence.manager.status;
 
+import io.schemafence.repository.catalog.RecoveryPoints;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.backup.BackupService;
@@ -73,7 +74,8 @@ public final class StatusService {
             List<ManagerLiveness.ManagerStatus> managers,
             @Nullable RecoveryWindow window,
 
-            RecentResults results) {}
+            RecentResults results,
+            StaleTables staleTables) {}
 
     /** Below Prometheus's default scrape timeout, since the metrics include the status. */
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(7);
@@ -156,14 +158,13 @@ public final class StatusService {
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
         List<NodeState> nodeStates = view.map(ClusterView::getStates).orElse(List.of());
+        boolean expectsPoints = !ownState.schedulePaused()
+                && LogPolicies.findPointPolicy(ownState.managerPolicies()).isPresent();
         if (!foreign) {
-            problems.checkResults(
-                    stored.results(),
-                    nodeStates,
-                    !ownState.schedulePaused()
-                            && LogPolicies.findPointPolicy(ownState.managerPolicies())
-                                    .isPresent());
+            problems.checkResults(stored.results(), nodeStates, expectsPoints);
         }
+        StaleTables staleTables = expectsPoints ? stored.staleTables() : StaleTables.NONE;
+        problems.checkStaleTables(staleTables);
         List<SystemStatus.TaskStatus> tasks = describeTasks(nodeStates);
         problems.checkTasks(tasks);
         FreeSpaceCheck.findRefusal(problems.getProblems()).ifPresent(problems::addRepositoryFailure);
@@ -195,6 +196,7 @@ public final class StatusService {
                 describeSchedules(ownState, now),
                 continuous,
                 stored.window(),
+                staleTables.names().size(),
                 tasks,
                 keptStagedBytes);
     }
@@ -204,6 +206,7 @@ public final class StatusService {
         RecoveryWindow window = null;
         List<ManagerLiveness.ManagerStatus> managers = List.of();
         RecentResults results = RecentResults.NONE;
+        StaleTables staleTables = StaleTables.NONE;
         try {
             ObjectStore store = repository.getStore();
             CatalogState current = storeCalls.runCall(repository.getCatalog()::read);
@@ -219,11 +222,13 @@ public final class StatusService {
                     .runCall(() -> RecoveryWindow.readListing(store, current))
                     .recoveryWindow();
             results = storeCalls.runCall(() -> RecentResults.readResults(store, current, rootManifests::readManifest));
-
+            List<String> omittedNames = window == null ? List.of() : window.omittedTables();
+            staleTables = storeCalls.runCall(() -> StaleTables.findTables(
+                    omittedNames, new RecoveryPoints(store).readNewestFirst(current), current.listBackups()));
         } catch (StoreException e) {
             problems.addRepositoryFailure(e);
         }
-        return new StoredFacts(state, managers, window, results);
+        return new StoredFacts(state, managers, window, results, staleTables);
     }
 
     private List<LossPoints.Loss> listLosses(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether {@code problems} is empty
  * @param clusterName null if no agent answers
  * @param recoveryWindow null if the repository is unreachable or has no recovery point
+ * @param staleTableCount the tables of the problem {@code table_stale}
  * @param keptStagedBytes the files that the nodes keep for the repetition of a failed restore
  */
 public record SystemStatus(
@@ -27,6 +28,7 @@ public record SystemStatus(
         List<ScheduleStatus> schedules,
         ContinuousStatus continuous,
         @Nullable RecoveryWindow recoveryWindow,
+        int staleTableCount,
         List<TaskStatus> tasks,
         long keptStagedBytes) {
 

@@ -619,6 +619,7 @@ components:
         schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
         continuous: {$ref: "#/components/schemas/ContinuousStatus"}
         recovery_window: {$ref: "#/components/schemas/RecoveryWindow"}
+        stale_table_count: {type: integer, description: The tables that no recovery point or backup of the last 5 minutes holds}
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskStatus"}}
         kept_staged_bytes: {type: integer, format: int64, description: The files that nodes keep for the repetition of a failed restore}
     RecoveryWindow:

@@ -1,5 +1,6 @@
 package io.schemafence.manager.continuous;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.selection.TableSelection;
@@ -41,6 +42,13 @@ class SeriesRotationTest {
                         .allMatch(table -> union.matches(keyspace, table) || !isSelected(selections, keyspace, table));
             }
         }
+    }
+
+    @Test
+    void slowPointMakesTheNextOneStartEarlier() {
+        assertThat(Stream.of(0, 2, 8, 60).map(seconds -> SeriesRotation.computePointDistance(Duration.ofSeconds(30), Duration.ofSeconds(seconds))))
+                .map(Duration::toSeconds)
+                .containsExactly(30L, 30L, 24L, 15L);
     }
 
     private static boolean isSelected(List<TableSelection> selections, String keyspace, String table) {
