@@ -1,9 +1,9 @@
 package io.schemafence.cli.backup;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
+import java.util.stream.Collectors;
 
 /** Renders the field {@code recovery_window}. */
 public final class RecoveryWindowText {
@@ -27,8 +27,13 @@ public final class RecoveryWindowText {
         if (!omitted.isEmpty()) {
             table.addRow(
                     "Omitted tables",
-                    omitted.valueStream().limit(MAX_NAMED_TABLE_COUNT).map(JsonNode::asText).collect(Collectors.joining(", "))
-                            + (omitted.size() > MAX_NAMED_TABLE_COUNT ? ", and " + (omitted.size() - MAX_NAMED_TABLE_COUNT) + " more" : ""));
+                    omitted.valueStream()
+                                    .limit(MAX_NAMED_TABLE_COUNT)
+                                    .map(JsonNode::asText)
+                                    .collect(Collectors.joining(", "))
+                            + (omitted.size() > MAX_NAMED_TABLE_COUNT
+                                    ? ", and " + (omitted.size() - MAX_NAMED_TABLE_COUNT) + " more"
+                                    : ""));
         }
         window.path("gaps").forEach(gap -> table.addRow("Gap", formatRange(gap.path("from"), gap.path("to"))));
     }

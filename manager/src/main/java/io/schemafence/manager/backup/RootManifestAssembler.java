@@ -91,7 +91,8 @@ final class RootManifestAssembler {
                 .setPartitioner(anyNode.getPartitioner())
                 .addAllRoleCopies(roleCopies)
                 .setHasTruncations(true)
-                .addAllTruncations(TruncationCheck.listNewestRecords(fenced.truncations().lastStates()))
+                .addAllTruncations(
+                        TruncationCheck.listNewestRecords(fenced.truncations().lastStates()))
                 .addAllIncludes(selection.includes())
                 .addAllExcludes(selection.excludes());
         fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));

@@ -1,10 +1,9 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.protocol.format.TableTruncation;
-import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.schemafence.protocol.format.TableTruncation;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CommitLogOffset;
 import io.schemafence.protocol.plugin.NodeState;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -85,9 +85,13 @@ final class TruncationCheck {
         states.stream()
                 .map(NodeState::getTruncationsList)
                 .flatMap(List::stream)
-                .forEach(truncation -> millisByTable.merge(TableId.fromBytes(truncation.getTableId()), truncation.getTruncatedAtMillis(), Math::max));
+                .forEach(truncation -> millisByTable.merge(
+                        TableId.fromBytes(truncation.getTableId()), truncation.getTruncatedAtMillis(), Math::max));
         return millisByTable.entrySet().stream()
-                .map(entry -> TableTruncation.newBuilder().setTableId(entry.getKey().toBytes()).setTruncatedAtMillis(entry.getValue()).build())
+                .map(entry -> TableTruncation.newBuilder()
+                        .setTableId(entry.getKey().toBytes())
+                        .setTruncatedAtMillis(entry.getValue())
+                        .build())
                 .toList();
     }
 

@@ -45,6 +45,8 @@ public final class PointService {
     private final RandomGenerator random;
     private final Set<BackupId> knownIds = new HashSet<>();
     private Optional<Duration> dueTime = Optional.empty();
+    private Duration lastPollTime = Duration.ZERO;
+    private Optional<BackupId> lastOwnId = Optional.empty();
 
     public PointService(
             Catalog catalog,
@@ -75,11 +77,15 @@ public final class PointService {
         Duration pollInterval = interval.get().dividedBy(STANDBY_POLLS_PER_INTERVAL);
         boolean hasForeignPoint = pollForeignPoints();
         Duration time = monotonicClock.get();
+        Duration previousPollTime = lastPollTime;
+        lastPollTime = time;
         // A manager that has just started cannot tell how old the existing points are.
         if (hasForeignPoint && dueTime.isPresent()) {
             // The random part keeps two managers that have seen each other's points from resuming together.
-            dueTime = Optional.of(
-                    time.plus(interval.get()).plus(pollInterval).plusMillis(random.nextLong(pollInterval.toMillis())));
+            dueTime = Optional.of(Comparators.max(previousPollTime, time.minus(pollInterval))
+                    .plus(interval.get())
+                    .plus(pollInterval)
+                    .plusMillis(random.nextLong(pollInterval.toMillis())));
         }
         dueTime = dueTime.or(() -> Optional.of(time));
         if (time.compareTo(dueTime.orElseThrow()) >= 0) {
@@ -99,11 +105,15 @@ public final class PointService {
         return ids.isEmpty() || new LossPoints(store, state).hasUnrecordedLoss(newestPoint) ? List.of() : ids;
     }
 
-    /** Returns whether the open series has a point that this manager has neither taken nor seen. */
+    /** Returns whether the open series has an unseen point that sorts after this manager's last. So of two simultaneous managers, one goes on. */
     private boolean pollForeignPoints() {
         List<BackupId> ids = publishedPoints.pollOpenSeries();
         knownIds.retainAll(Set.copyOf(ids));
-        return knownIds.addAll(ids);
+        boolean hasLaterPoint = ids.stream()
+                .anyMatch(id -> !knownIds.contains(id)
+                        && lastOwnId.filter(ownId -> ownId.compareTo(id) > 0).isEmpty());
+        knownIds.addAll(ids);
+        return hasLaterPoint;
     }
 
     private Optional<BackupId> takePoint() throws InterruptedException {
@@ -126,6 +136,7 @@ public final class PointService {
         knownIds.add(id);
         taker.takePoint(state, id);
         publishedPoints.addPoint(id);
+        lastOwnId = Optional.of(id);
         return Optional.of(id);
     }
 

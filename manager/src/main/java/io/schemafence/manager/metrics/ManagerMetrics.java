@@ -207,7 +207,10 @@ public final class ManagerMetrics {
                 windows,
                 window -> Tags.empty(),
                 window -> window.omittedTables().size());
-        setGauge("stale_tables", "Tables that no recovery point or backup of the last 5 minutes holds", status.staleTableCount());
+        setGauge(
+                "stale_tables",
+                "Tables that no recovery point or backup of the last 5 minutes holds",
+                status.staleTableCount());
     }
 
     private void updateLogGauges(ContinuousStatus status) {

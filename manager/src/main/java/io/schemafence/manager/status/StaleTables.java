@@ -43,7 +43,8 @@ record StaleTables(List<String> names, String pointId) {
                 break;
             } else if (!point.start().time().isAfter(oldestTime)) {
                 backups.stream()
-                        .filter(backup -> backup.isCommitted() && backup.start().time().isAfter(oldestTime))
+                        .filter(backup ->
+                                backup.isCommitted() && backup.start().time().isAfter(oldestTime))
                         .forEach(backup -> names.removeIf(name -> holdsTable(backup, name)));
                 return new StaleTables(List.copyOf(names), newest.id().value());
             }
@@ -53,7 +54,9 @@ record StaleTables(List<String> names, String pointId) {
 
     private static boolean holdsTable(BackupEntry backup, String name) {
         int dotIndex = name.indexOf('.');
-        return backup.parameters().selection().matches(name.substring(0, Math.max(0, dotIndex)), name.substring(dotIndex + 1))
+        return backup.parameters()
+                        .selection()
+                        .matches(name.substring(0, Math.max(0, dotIndex)), name.substring(dotIndex + 1))
                 && backup.getUnrestorableTables().findReason(name).isEmpty();
     }
 
@@ -62,8 +65,10 @@ record StaleTables(List<String> names, String pointId) {
                 ? Optional.empty()
                 : Optional.of(new Problem(
                         "table_stale",
-                        "Tables that no recovery point or backup of the last " + MAX_AGE.toMinutes() + " minutes holds: "
-                                + names.size() + " (" + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_COUNT)))
+                        "Tables that no recovery point or backup of the last " + MAX_AGE.toMinutes()
+                                + " minutes holds: "
+                                + names.size() + " ("
+                                + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_COUNT)))
                                 + (names.size() > MAX_NAMED_COUNT ? ", ...)" : ")"),
                         "Run `schemafence backup`. `schemafence show " + pointId + "` has the reason for each table"));
     }

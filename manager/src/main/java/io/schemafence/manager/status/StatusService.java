@@ -1,6 +1,5 @@
 package io.schemafence.manager.status;
 
-import io.schemafence.repository.catalog.RecoveryPoints;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.schemafence.manager.backup.BackupService;
@@ -38,6 +37,7 @@ import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
 import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.LossPoints;
+import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.repair.RepositoryMonitor;
 import io.schemafence.store.ObjectStore;

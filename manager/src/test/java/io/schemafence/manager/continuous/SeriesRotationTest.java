@@ -1,9 +1,9 @@
 package io.schemafence.manager.continuous;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.protocol.selection.TableSelection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -46,7 +46,9 @@ class SeriesRotationTest {
 
     @Test
     void slowPointMakesTheNextOneStartEarlier() {
-        assertThat(Stream.of(0, 2, 8, 60).map(seconds -> SeriesRotation.computePointDistance(Duration.ofSeconds(30), Duration.ofSeconds(seconds))))
+        assertThat(Stream.of(0, 2, 8, 60)
+                        .map(seconds -> SeriesRotation.computePointDistance(
+                                Duration.ofSeconds(30), Duration.ofSeconds(seconds))))
                 .map(Duration::toSeconds)
                 .containsExactly(30L, 30L, 24L, 15L);
     }

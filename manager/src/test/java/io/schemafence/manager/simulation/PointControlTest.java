@@ -85,6 +85,31 @@ class PointControlTest {
     }
 
     @Test
+    void oneOfTwoManagersThatTookPointsAtOnceKeepsTheInterval() throws InterruptedException {
+        SimulatedManager first = startManager("original", Duration.ZERO);
+        SimulatedManager second = startManager("original", Duration.ZERO);
+        environment.checker.stopChecks();
+        first.controlLogs(Duration.ofSeconds(1));
+        second.controlLogs(Duration.ofSeconds(1));
+        var unused = List.of(first.catalog.read(), second.catalog.read());
+        long pointCount = readWindow().pointCount();
+        first.takeDuePoint();
+        BackupId firstId = BackupId.parse(readWindow().latestId());
+        String key = RecoveryPoints.getEntryKey(
+                first.catalog.read().getSeriesOfPoint(firstId).id(), firstId);
+        byte[] entry = environment.store.find(key).orElseThrow();
+        // The second manager polls before the first one has published its point.
+        environment.store.delete(List.of(key));
+        second.takeDuePoint();
+        assertThat(environment.store.createIfAbsent(key, entry)).isTrue();
+        assertThat(readWindow().pointCount() - pointCount).isEqualTo(2);
+
+        runManagers(Duration.ofSeconds(32), first, second);
+
+        assertThat(readWindow().pointCount() - pointCount).isEqualTo(3);
+    }
+
+    @Test
     void outageLongerThanTheWindowExpiresNoPointAndIsListedAsAGap() throws InterruptedException {
         RecoveryWindow before = readWindow();
         int seriesCount = manager.catalog.read().pointSeries().size();

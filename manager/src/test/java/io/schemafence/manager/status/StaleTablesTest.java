@@ -31,7 +31,9 @@ class StaleTablesTest {
         List<BackupEntry> points = List.of(createPoint(0, NAMES), createPoint(270, NAMES), createPoint(300, NAMES));
 
         assertThat(StaleTables.findTables(NAMES, points, List.of()).names()).isEqualTo(NAMES);
-        assertThat(StaleTables.findTables(NAMES, points.subList(0, 2), List.of()).findProblem()).isEmpty();
+        assertThat(StaleTables.findTables(NAMES, points.subList(0, 2), List.of())
+                        .findProblem())
+                .isEmpty();
     }
 
     @Test
@@ -64,11 +66,15 @@ class StaleTablesTest {
 
     @Test
     void problemOfThousandsOfTablesIsShort() {
-        List<String> names = IntStream.range(0, 5_000).mapToObj(index -> "shop.t" + index).toList();
+        List<String> names =
+                IntStream.range(0, 5_000).mapToObj(index -> "shop.t" + index).toList();
 
-        StaleTables stale = StaleTables.findTables(names, List.of(createPoint(0, names), createPoint(300, names)), List.of());
+        StaleTables stale =
+                StaleTables.findTables(names, List.of(createPoint(0, names), createPoint(300, names)), List.of());
 
-        assertThat(stale.findProblem().orElseThrow().message()).contains("5000 (shop.t0, ").hasSizeLessThan(200);
+        assertThat(stale.findProblem().orElseThrow().message())
+                .contains("5000 (shop.t0, ")
+                .hasSizeLessThan(200);
     }
 
     private static BackupEntry createPoint(int ageSeconds, List<String> omittedNames) {

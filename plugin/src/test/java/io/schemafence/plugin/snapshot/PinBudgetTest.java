@@ -24,12 +24,14 @@ class PinBudgetTest {
 
     @Test
     void scanOfALargeMemtableExceedsTheBudgetWithoutAnyChangedByte() {
-        assertThat(PinBudget.selectTables(Map.of("large", Cost.ofTable(0, 0, 1L << 30)), 0)).isEmpty();
+        assertThat(PinBudget.selectTables(Map.of("large", Cost.ofTable(0, 0, 1L << 30)), 0))
+                .isEmpty();
     }
 
     @Test
     void nodesSelectTheSameOfManyEqualTables() {
-        Map<Integer, Cost> costs = IntStream.range(0, 9_000).boxed().collect(Collectors.toMap(id -> -id, id -> Cost.ofTable(0, 0, 0)));
+        Map<Integer, Cost> costs =
+                IntStream.range(0, 9_000).boxed().collect(Collectors.toMap(id -> -id, id -> Cost.ofTable(0, 0, 0)));
 
         assertThat(PinBudget.selectTables(costs, 1)).hasSize(2_000).allMatch(id -> id <= -7_000);
     }

@@ -152,7 +152,7 @@ class RecoveryPointIT {
                             .body())
                     .contains(
                             "\nschemafence_recovery_points_enabled 1",
-"\nschemafence_stale_tables 0",
+                            "\nschemafence_stale_tables 0",
                             "\nschemafence_recovery_point_age_seconds ",
                             "\nschemafence_recovery_point_omitted_tables 1");
             assertThat(writer).isNotDone();
