@@ -20,15 +20,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 
 /**
  * Makes a test that knows nothing of continuous backup use it. The setting
  * alone would not: the log starts after the first backup, and rows that precede a table's base are never replayed.
  */
 final class ImplicitLog {
-    private static final Duration BASE_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration BASE_TIMEOUT = Duration.ofMinutes(3);
 
     private final TestCluster cluster;
     private boolean started;
@@ -38,18 +36,14 @@ final class ImplicitLog {
         this.cluster = cluster;
     }
 
-    /** Waits for the bases of new tables. The test goes on without them if one of its faults prevents them. */
+    /** Waits for the bases of new tables, unless the test has paused renewals. A timeout fails the test. */
     synchronized void awaitBases() {
         started = started || startLog();
-        try {
-            await().atMost(BASE_TIMEOUT)
+        if (started && !paused && !cluster.isSchedulePaused()) {
+            await("the bases of every eligible table; drop a corrupt one, or call pauseRenewals")
+                    .atMost(BASE_TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> !started || paused || ContinuousBackups.hasAllBases(cluster));
-        } catch (ConditionTimeoutException e) {
-            System.out.println("Log usage: no bases after " + BASE_TIMEOUT + " in "
-                    + Stream.of(e.getStackTrace())
-                            .filter(frame -> frame.getClassName().endsWith("IT"))
-                            .toList());
+                    .until(() -> ContinuousBackups.hasAllBases(cluster));
         }
     }
 

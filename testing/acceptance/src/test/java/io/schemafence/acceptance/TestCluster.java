@@ -23,6 +23,7 @@ public final class TestCluster extends LocalCluster {
     private final AutoCloseable admission;
     private CqlSession session;
     private volatile boolean isRateLimited;
+    private volatile boolean isSchedulePaused;
 
     TestCluster(Path directory, ClusterSettings.Builder settings, AutoCloseable admission) {
         super(initializeDirectory(directory, settings.build()));
@@ -32,13 +33,13 @@ public final class TestCluster extends LocalCluster {
 
     /** Runs {@code schemafence arguments} against this cluster, whatever the exit code. */
     public CommandResult runCli(String... arguments) {
-        recordRateLimit(arguments);
+        recordCommand(arguments);
         return getCli().run(arguments);
     }
 
     /** Runs {@code schemafence arguments --json}, requires exit code 0, and returns the document. */
     public JsonNode runJson(String... arguments) {
-        recordRateLimit(arguments);
+        recordCommand(arguments);
         return getCli().runJson(arguments);
     }
 
@@ -49,9 +50,16 @@ public final class TestCluster extends LocalCluster {
         }
     }
 
-    private void recordRateLimit(String... arguments) {
+    /** Returns whether a test has run {@code schedule pause}, which also stops the renewal of bases. */
+    boolean isSchedulePaused() {
+        return isSchedulePaused;
+    }
+
+    private void recordCommand(String... arguments) {
         if (arguments.length > 1 && arguments[0].equals("rate-limit") && !arguments[1].startsWith("--")) {
             isRateLimited = !arguments[1].equals("unlimited");
+        } else if (arguments.length > 1 && arguments[0].equals("schedule") && arguments[1].matches("pause|resume")) {
+            isSchedulePaused = arguments[1].equals("pause");
         }
     }
 

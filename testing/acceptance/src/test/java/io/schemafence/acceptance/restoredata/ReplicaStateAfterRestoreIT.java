@@ -114,7 +114,7 @@ class ReplicaStateAfterRestoreIT {
     }
 
     @Test
-    void nodeWithoutAnAgentHasTheTableWhenTheRestoreCompletes() throws InterruptedException {
+    void nodeWithoutAnAgentHasTheTableWhenTheRestoreCompletes() {
         String backupId = createAndBackUpItems(cluster, "saved", 3);
         cluster.getAgent(3).kill();
         cluster.getNode(3).blockLogReplication();
@@ -130,9 +130,14 @@ class ReplicaStateAfterRestoreIT {
                         .all()
                         .stream()
                         .anyMatch(row -> row.getString(0).isEmpty()));
-        // Node 3 lags for this much longer. A restore that does not wait for it ends meanwhile.
-        Thread.sleep(5_000);
-        Instant catchUpTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        long requestCount = countEpochRequests();
+        Polling.waitUntil(
+                "the restore has asked node 3 for its epoch three more times, or has ended",
+                () -> countEpochRequests() >= requestCount + 3
+                        || cluster.runCli("show", restoreId, "--json")
+                                .parseJson()
+                                .hasNonNull("finished_at"));
+        Instant catchUpTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         cluster.clearMessageFilters();
 
         JsonNode restore = awaitEnd(cluster, restoreId);
@@ -171,5 +176,12 @@ class ReplicaStateAfterRestoreIT {
                 .allSatisfy(node -> assertThat(
                                 TableFiles.listFiles(node.getDataDirectory().resolve("flushed")))
                         .anyMatch(file -> file.toString().matches(".*/by_value-[^/]*/[^/]*-Data.db")));
+    }
+
+    private static long countEpochRequests() {
+        return (Long) cluster.getNode(3)
+                .getJmx()
+                .getAttribute(
+                        "org.apache.cassandra.metrics:type=Messaging,name=TCM_CURRENT_EPOCH_REQ-WaitLatency", "Count");
     }
 }

@@ -105,7 +105,8 @@ class UnreadableReplicaIT {
         byte[] content = Files.readAllBytes(info);
         content[content.length - 10 * Long.BYTES - 4] ^= 0x40;
         Files.write(info, content);
-        cluster.renewBases("shop.offsets");
+        // The corrupt replica gets no new base, so the backup takes its snapshot.
+        cluster.invalidateBases("shop.offsets");
 
         // The corrupt replica cannot count, so this backup does not require all.
         restoreCopy(
@@ -115,6 +116,8 @@ class UnreadableReplicaIT {
                 .requireSuccess();
 
         assertEveryReplicaHolds("offsets_copy", expected);
+        // The other methods wait until every table has its bases.
+        cluster.executeDdl("DROP TABLE shop.offsets");
     }
 
     @ParameterizedTest
