@@ -142,8 +142,7 @@ final class RestorePreparation {
             reader.checkHeaders(root, selection.getSourceTables(), findings);
         }
         planning.enterStep(PlanningView.Step.CHECKING_NODES);
-        ReplicaChecks.Result replicas =
-                findings.getProblems().isEmpty() ? replicaChecks.finishChecks() : ReplicaChecks.Result.EMPTY;
+        ReplicaChecks.Result replicas = replicaChecks.finishChecks();
         plan = addDataPath(plan, replicas);
         checkTablesAreEmpty(
                 filterByAction(plan, Action.FILL).stream()

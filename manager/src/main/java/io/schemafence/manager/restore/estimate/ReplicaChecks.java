@@ -77,10 +77,17 @@ public final class ReplicaChecks {
     private final LoadRequests requests;
     private final boolean dryRun;
     private final SourceSurvey survey;
+    private final CompletableFuture<Measurements> measurements;
+
+    private record Measurements(
+            SourceSizes sizes,
+            Map<HostId, SourceSizes.NodeLoad> loads,
+            Map<HostId, FreeSpace> spaces,
+            SizeRatios ratios) {}
 
     /**
-     * Starts the description of the saved nodes, which goes on while the event loop runs. A dry run takes longer for a closer estimate.
-     * If {@code findings} has a problem already, only {@link #locateTables} may be called.
+     * Starts to describe the saved nodes and to measure the targets, which goes on while the event loop runs. A dry run takes
+     * longer for a closer estimate.
      *
      * @param authTableIds the saved tables of {@code system_auth} to locate
      */
@@ -116,6 +123,9 @@ public final class ReplicaChecks {
                 isValid && !plan.getSchemaOnly() ? listTables(plan, selection) : List.of(),
                 dryRun,
                 listener);
+        measurements = isValid
+                ? survey.getResult().thenCompose(this::measureTargets)
+                : CompletableFuture.failedFuture(new IllegalStateException("The plan has problems"));
     }
 
     /** Returns where the saved nodes have the tables of {@code system_auth}. */
@@ -123,12 +133,18 @@ public final class ReplicaChecks {
         return survey.getResult().thenApply(SourceSizes::getLocations);
     }
 
-    /** Returns what each reachable node would load. */
+    /** Returns what each reachable node would load, or {@link Result#EMPTY} if the findings have a problem. */
     public Result finishChecks() throws InterruptedException {
-        SourceSizes sizes = LoopFutures.awaitResult(nodes.getLoop(), survey.getResult());
-        Map<HostId, SourceSizes.NodeLoad> loads = sizes.estimateLoads(plan.getOnlySourcesMap());
-        Map<HostId, FreeSpace> spaces = LoopFutures.awaitResult(
-                nodes.getLoop(), nodes.callEachAwaitedNode(hostId -> measureFreeSpace(hostId, loads)));
+        if (!findings.getProblems().isEmpty()) {
+            // No trial merge outlasts the planning.
+            nodes.getLoop().runUntil(measurements::isDone);
+            return Result.EMPTY;
+        }
+        Measurements measured = LoopFutures.awaitResult(nodes.getLoop(), measurements);
+        SourceSizes sizes = measured.sizes();
+        Map<HostId, SourceSizes.NodeLoad> loads = measured.loads();
+        Map<HostId, FreeSpace> spaces = measured.spaces();
+        SizeRatios ratios = measured.ratios();
         checkReachability(spaces.keySet());
         warnOfExpiredRows(sizes);
         Map<HostId, Long> freeBytes = Maps.transformValues(spaces, FreeSpace::getFreeBytes);
@@ -138,9 +154,6 @@ public final class ReplicaChecks {
             findings.addWarning(
                     "The nodes reuse " + reusableBytes + " bytes that an ended restore of this backup has staged");
         }
-        boolean isSpaceShort = freeBytes.entrySet().stream()
-                .anyMatch(node -> getLoad(loads, node.getKey()).getBytes(1) > node.getValue() / 2);
-        SizeRatios ratios = dryRun || isSpaceShort ? measureSizeRatios(loads) : UNCHANGED_SIZES;
         long logSortBytes = sizes.computeLogSortBytes(ratios);
         Map<HostId, Long> restoredBytes =
                 Maps.toMap(spaces.keySet(), hostId -> getLoad(loads, hostId).getBytes(ratios.getTotalRatio()));
@@ -212,6 +225,20 @@ public final class ReplicaChecks {
         return loads.getOrDefault(hostId, new SourceSizes.NodeLoad(Map.of(), Set.of()));
     }
 
+    private CompletableFuture<Measurements> measureTargets(SourceSizes sizes) {
+        Map<HostId, SourceSizes.NodeLoad> loads = sizes.estimateLoads(plan.getOnlySourcesMap());
+        return nodes.callEachAwaitedNode(hostId -> measureFreeSpace(hostId, loads))
+                .thenCompose(spaces -> {
+                    boolean isSpaceShort = spaces.entrySet().stream()
+                            .anyMatch(node -> getLoad(loads, node.getKey()).getBytes(1)
+                                    > node.getValue().getFreeBytes() / 2);
+                    return (dryRun || isSpaceShort
+                                    ? measureSizeRatios(loads)
+                                    : CompletableFuture.completedFuture(UNCHANGED_SIZES))
+                            .thenApply(ratios -> new Measurements(sizes, loads, spaces, ratios));
+                });
+    }
+
     /** Only a replica must be able to read the repository. */
     private CompletableFuture<FreeSpace> measureFreeSpace(HostId hostId, Map<HostId, SourceSizes.NodeLoad> loads) {
         FreeSpaceRequest.Builder request = FreeSpaceRequest.newBuilder().setStagingKey(plan.getStagingKey());
@@ -236,7 +263,7 @@ public final class ReplicaChecks {
     }
 
     /** A few nodes each merge a sample of their widest range, which few saved nodes overlap. */
-    private SizeRatios measureSizeRatios(Map<HostId, SourceSizes.NodeLoad> loads) throws InterruptedException {
+    private CompletableFuture<SizeRatios> measureSizeRatios(Map<HostId, SourceSizes.NodeLoad> loads) {
         FilledRanges filled = FilledRanges.createEmpty(nodes.getRing());
         Set<HostId> samplers = Sets.intersection(loads.keySet(), nodes.getAvailableNodes()).stream()
                 .filter(hostId -> getLoad(loads, hostId).getBytes(1) > 0)
@@ -244,7 +271,7 @@ public final class ReplicaChecks {
                         hostId -> -getLoad(loads, hostId).getBytes(1)))
                 .limit(TRIAL_NODE_COUNT)
                 .collect(toSet());
-        Collection<SizeRatios> samples = nodes.tryNodes(
+        return nodes.callNodesOnce(
                         samplers,
                         (hostId, endpoint) -> nodes.getAgents()
                                 .measureSizeRatios(
@@ -253,7 +280,10 @@ public final class ReplicaChecks {
                                                 hostId,
                                                 filled.getMissingRanges(hostId).selectWidestRanges(),
                                                 0)))
-                .values();
+                .thenApply(samples -> averageRatios(samples.values()));
+    }
+
+    private static SizeRatios averageRatios(Collection<SizeRatios> samples) {
         return SizeRatios.newBuilder()
                 .setTotalRatio(samples.stream()
                         .mapToDouble(SizeRatios::getTotalRatio)

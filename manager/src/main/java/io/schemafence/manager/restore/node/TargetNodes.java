@@ -261,12 +261,16 @@ public final class TargetNodes {
     @CanIgnoreReturnValue
     public <T> Map<HostId, T> tryNodes(Set<HostId> hostIds, BiFunction<HostId, String, CompletableFuture<T>> call)
             throws InterruptedException {
-        return LoopFutures.awaitResult(
-                loop,
-                collectAnswers(
-                        hostIds,
-                        hostId -> callNode(hostId, endpoint -> call.apply(hostId, endpoint))
-                                .handle((answer, failure) -> Optional.ofNullable(answer))));
+        return LoopFutures.awaitResult(loop, callNodesOnce(hostIds, call));
+    }
+
+    /** Like {@link #tryNodes}, without waiting. */
+    public <T> CompletableFuture<Map<HostId, T>> callNodesOnce(
+            Set<HostId> hostIds, BiFunction<HostId, String, CompletableFuture<T>> call) {
+        return collectAnswers(
+                hostIds,
+                hostId -> callNode(hostId, endpoint -> call.apply(hostId, endpoint))
+                        .handle((answer, failure) -> Optional.ofNullable(answer)));
     }
 
     private <T> CompletableFuture<Map<HostId, T>> collectAnswers(
