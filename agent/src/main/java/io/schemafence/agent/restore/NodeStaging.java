@@ -29,6 +29,7 @@ import io.schemafence.protocol.plugin.StagingTarget;
 import io.schemafence.protocol.plugin.StagingTargetRequest;
 import io.schemafence.protocol.schema.Grants;
 import io.schemafence.repository.manifest.RootManifests;
+import io.schemafence.store.MeteredObjectStore;
 import io.schemafence.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -106,10 +107,12 @@ public final class NodeStaging implements Closeable {
         }
         SstableWorker worker =
                 new SstableWorker(workerDirectory, () -> WorkerCommand.forNode(homeDirectory, client.describeNode()));
-        resources = new StagingResources(store, worker, governor.getThrottle());
+        MeteredObjectStore meter = new MeteredObjectStore(store);
+        resources = new StagingResources(meter, worker, governor.getThrottle());
         services = new RestoreServices(
                 client,
                 resources,
+                meter,
                 governor,
                 new DiskReservations(),
                 listener,
@@ -188,9 +191,9 @@ public final class NodeStaging implements Closeable {
                     request.getIsolateTableFailures(),
                     findJob(restoreId).map(RestoreJob::getFailedAttemptCount).orElse(0));
             stopJob(restoreId);
-            NodePlan plan = resolvePlan(request);
             RestoreServices ownServices = servicesByRestore.computeIfAbsent(
-                    restoreId, unused -> services.withRateLimit(request.getRestoreBytesPerSecond()));
+                    restoreId, unused -> services.forRestore(request.getRestoreBytesPerSecond()));
+            NodePlan plan = resolvePlan(request, ownServices.meter());
             KeptFiles kept = new KeptFiles(plan.getDirectories());
             kept.adoptFiles(restoreId, request.getStagingKey());
             keptBytes = kept.sumBytes();
@@ -253,9 +256,13 @@ public final class NodeStaging implements Closeable {
     }
 
     private NodePlan resolvePlan(StagingPlan request) throws IOException {
+        return resolvePlan(request, resources.getStore());
+    }
+
+    private NodePlan resolvePlan(StagingPlan request, ObjectStore store) throws IOException {
         // The worker starts while the manifests are read.
         resources.getWorker().launchProcess();
-        return NodePlan.resolvePlan(request, resources.getStore(), plugin, manifestReaders);
+        return NodePlan.resolvePlan(request, store, plugin, manifestReaders);
     }
 
     private Set<RestoreId> listRunningRestores() {

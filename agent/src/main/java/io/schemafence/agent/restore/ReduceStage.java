@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -80,7 +81,8 @@ final class ReduceStage implements Closeable {
                 health,
                 new DownloadPermits(services.resources().getThrottles()),
                 downloads,
-                peerBytes);
+                peerBytes,
+                new LongAdder());
         for (PendingBatch batch : PendingBatch.resumeBatches(batches, stager)) {
             pendingBatches.put(batch.getBatch().index(), batch);
         }
@@ -107,7 +109,10 @@ final class ReduceStage implements Closeable {
     }
 
     synchronized void addProgress(NodeRestoreProgress.Builder progress) {
-        progress.setScheduleVersion(schedule.version()).setPeerBytes(peerBytes.sum());
+        progress.setScheduleVersion(schedule.version())
+                .setPeerBytes(peerBytes.sum())
+                .setListingWaitMillis(
+                        TimeUnit.NANOSECONDS.toMillis(peers.listingNanos().sum()) / BATCH_THREAD_COUNT);
         health.listFailedReaders().forEach(reader -> progress.addFailedReaders(reader.toBytes()));
     }
 

@@ -139,10 +139,14 @@ final class RestoreJob implements Closeable {
         }
         NodeRestoreProgress.Builder progress = state.awaitMilestone(
                         request.getMilestone(), Duration.ofMillis(request.getTimeoutMillis()))
-                .setDownloadedBytes(downloadedBytes.sum());
+                .setDownloadedBytes(downloadedBytes.sum())
+                .setStoreBytes(services.meter().getReadBytes())
+                .setStoreRequestCount(services.meter().getRequestCount());
         stager.addReports(progress);
-        shuffle.ifPresent(roles -> roles.target()
-                .addProgress(progress.setDownloadedBytes(roles.reader().getDownloadedBytes())));
+        shuffle.ifPresent(roles -> {
+            roles.reader().addProgress(progress);
+            roles.target().addProgress(progress);
+        });
         return progress.build();
     }
 

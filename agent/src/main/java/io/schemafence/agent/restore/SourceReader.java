@@ -11,6 +11,7 @@ import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.TableBatch;
 import io.schemafence.protocol.agent.FragmentListing;
 import io.schemafence.protocol.agent.ListFragmentsRequest;
+import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.ReadFragmentsRequest;
 import io.schemafence.protocol.agent.StagingPlan;
 import io.schemafence.protocol.format.RootManifest;
@@ -84,6 +85,7 @@ final class SourceReader implements FragmentSource, Closeable {
     /** Absent from a failure until the next job starts. No build starts meanwhile. */
     private Optional<Owner> owner = Optional.empty();
 
+    private int finishedBuildCount;
     private boolean isClosed;
 
     /** The job whose progress reports this reader's failures to the manager. */
@@ -125,9 +127,8 @@ final class SourceReader implements FragmentSource, Closeable {
         return schedule;
     }
 
-    /** Returns the bytes that the builds have read from the store. */
-    long getDownloadedBytes() {
-        return downloadedBytes.sum();
+    synchronized void addProgress(NodeRestoreProgress.Builder progress) {
+        progress.setDownloadedBytes(downloadedBytes.sum()).setFinishedBuildCount(finishedBuildCount);
     }
 
     /** Keeps each build whose tokens still suffice, and deletes the others. */
@@ -299,6 +300,7 @@ final class SourceReader implements FragmentSource, Closeable {
             closeUnusedSources();
         } else if (failure.isEmpty()) {
             finishedBuilds.add(build);
+            finishedBuildCount++;
         } else {
             owner.ifPresent(current -> current.failureHandler().accept(failure.get()));
             owner = Optional.empty();

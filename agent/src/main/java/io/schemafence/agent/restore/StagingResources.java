@@ -39,6 +39,11 @@ public final class StagingResources {
                 Stream.concat(Stream.of(cap), throttles.stream()).toList());
     }
 
+    /** Returns the same resources with another view of the store. */
+    StagingResources withStore(ObjectStore otherStore) {
+        return new StagingResources(pipelines, otherStore, worker, throttles);
+    }
+
     /** Returns the same resources for a caller whose store applies {@link #getThrottles} itself. */
     StagingResources withoutThrottles() {
         return new StagingResources(pipelines, store, worker, List.of());

@@ -2,6 +2,7 @@ package io.schemafence.manager.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import io.grpc.Context;
 import io.schemafence.protocol.id.RestoreId;
@@ -30,6 +31,7 @@ final class Planning {
         Optional<RestorePreview> runChecks(Planning planning) throws InterruptedException;
     }
 
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final RestoreId id;
     private final String requestSha256;
     private final boolean dryRun;
@@ -79,11 +81,23 @@ final class Planning {
 
     void enterStep(PlanningView.Step newStep) {
         step = newStep;
+        LOGGER.info(
+                "Planning of {} is in step {} after {} ms",
+                id,
+                newStep,
+                stopwatch.elapsed().toMillis());
     }
 
     void setNodeCounts(int describedCount, int savedCount) {
         describedNodeCount = describedCount;
         savedNodeCount = savedCount;
+        if (describedCount == savedCount) {
+            LOGGER.info(
+                    "Planning of {} has described {} saved nodes after {} ms",
+                    id,
+                    savedCount,
+                    stopwatch.elapsed().toMillis());
+        }
     }
 
     PlanningView describeProgress() {
@@ -95,7 +109,7 @@ final class Planning {
      * of a client that polls outlives that client, so such a one gets an answer now, and must ask once more.
      */
     synchronized void awaitFollower() throws InterruptedException {
-        step = PlanningView.Step.STARTING;
+        enterStep(PlanningView.Step.STARTING);
         awaitingRequest = blockingFollowerCount == 0;
         notifyAll();
         while (awaitingRequest) {

@@ -11,6 +11,7 @@ import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.format.RestorePlan;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.RestoreNode;
@@ -130,8 +131,19 @@ final class ProgressTracker {
         if (log.getEntry().progress().phase().isBefore(phase)) {
             lastChangeTime = loop.getTime();
             recordProgress(publishProgress(phase), grants);
-            LOGGER.info("{} is in phase {}", log.getEntry().id(), phase);
+            LOGGER.info(
+                    "{} is in phase {} after {} ms",
+                    log.getEntry().id(),
+                    phase,
+                    loop.getTime().toMillis());
         }
+    }
+
+    /** Logs where each node's time went, in milliseconds since this manager began to run the restore. */
+    void logTimelines() {
+        RestoreId id = log.getEntry().id();
+        LOGGER.info("{} ran on this manager for {} ms", id, loop.getTime().toMillis());
+        data.getReport().describeTimelines().forEach(figures -> LOGGER.info("{} {}", id, figures));
     }
 
     @CanIgnoreReturnValue
@@ -174,7 +186,7 @@ final class ProgressTracker {
     }
 
     private List<RestoreNode> describeNodes(FilledRanges filled) {
-        Set<HostId> loading = data.isStopped() ? Set.of() : nodes.getAwaitedNodes();
+        Set<HostId> loading = data.isStopped() ? Set.of() : data.getAwaitedNodes();
         return filled.getRing().getReplicas().stream()
                 .map(hostId -> {
                     RestoreNode.State unfilledState =

@@ -89,6 +89,8 @@ final class RestoreProcedure {
             boolean mayHaveRejectedDrop = RestoreFailures.mayHaveDroppedTables(log.getEntry())
                     && !schema.getFailedTables().listTables().isEmpty();
             throw mayHaveRejectedDrop ? new TargetChangedException(e, schema.listUndroppedTables()) : e;
+        } finally {
+            progress.logTimelines();
         }
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.manager.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.manager.restore.data.DataLoader;
 import io.schemafence.manager.restore.data.LoadCounters;
@@ -23,6 +24,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The manager's loader on simulated time, for a target as large as its source. A build is one read of a source's batch. */
 class ShuffleSimulationTest {
@@ -90,6 +93,32 @@ class ShuffleSimulationTest {
 
         assertThat(finishStaging("a port closes")).isLessThanOrEqualTo(MIN_BUILD_COUNT + WINDOW_BATCH_COUNT);
         assertThat(node.shuffle.stagedBatches.cardinality()).isEqualTo(BATCH_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatReachesNoPeerIsNotWaitedFor(boolean isPortClosed) throws InterruptedException {
+        awaitStagedBatches(20);
+        node.peersUnreachable = true;
+        node.peerPortClosed = isPortClosed;
+        runUntil(loader::isStaged);
+
+        assertThat(Sets.difference(nodes.getMembers(), loader.getAwaitedNodes()))
+                .containsExactly(node.hostId);
+        assertThat(target.allNodes)
+                .filteredOn(member -> member.shuffle.stagedBatches.cardinality() < BATCH_COUNT)
+                .containsExactly(node);
+    }
+
+    @Test
+    void nodeThatReachesItsPeersAgainIsFilled() throws InterruptedException {
+        awaitStagedBatches(10);
+        node.peersUnreachable = true;
+        awaitStagedBatches(40);
+        assertThat(loader.getAwaitedNodes()).doesNotContain(node.hostId);
+        node.peersUnreachable = false;
+
+        assertThat(finishStaging("a node is cut off and returns")).isLessThan(2 * MIN_BUILD_COUNT);
     }
 
     @Test

@@ -38,6 +38,7 @@ final class TargetNode {
     boolean running = true;
     boolean agentPaused;
     boolean peerPortClosed;
+    boolean peersUnreachable;
     boolean storeDenied;
     boolean missedDrop;
     int startCount;

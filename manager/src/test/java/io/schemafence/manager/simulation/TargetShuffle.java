@@ -85,7 +85,10 @@ final class TargetShuffle {
             SourceReaders source, ActiveBatch batch, ImmutableRangeSet<Long> ranges, Set<ByteString> unreachable) {
         HostId readerId = HostId.fromBytes(getReader(source, batch));
         TargetNode reader = target.allNodes.get((int) readerId.value().getLeastSignificantBits() - 1);
-        if (!reader.running || reader.agentPaused || reader.peerPortClosed) {
+        if (!reader.running
+                || reader.agentPaused
+                || reader.peerPortClosed
+                || (node.peersUnreachable && !reader.equals(node))) {
             unreachable.add(readerId.toBytes());
             return false;
         }

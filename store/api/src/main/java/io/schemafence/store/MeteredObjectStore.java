@@ -1,6 +1,9 @@
 package io.schemafence.store;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.CountingInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
@@ -11,11 +14,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Counts the requests that S3 needs for the operations on a store, without retries and hedged requests. */
+/** Counts the requests that S3 needs for the operations on a store, and the bytes read, without retries and hedged requests. */
 public final class MeteredObjectStore extends ForwardingObjectStore {
     private static final int KEYS_PER_REQUEST = 1_000;
 
     private final LongAdder requestCount = new LongAdder();
+    private final LongAdder readBytes = new LongAdder();
 
     public MeteredObjectStore(ObjectStore delegate) {
         super(delegate);
@@ -23,6 +27,11 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
 
     public long getRequestCount() {
         return requestCount.sum();
+    }
+
+    /** The bytes of a stream count when it is closed. */
+    public long getReadBytes() {
+        return readBytes.sum();
     }
 
     @Override
@@ -40,19 +49,33 @@ public final class MeteredObjectStore extends ForwardingObjectStore {
     @Override
     public Optional<byte[]> find(String key) {
         requestCount.increment();
-        return super.find(key);
+        Optional<byte[]> content = super.find(key);
+        content.ifPresent(bytes -> readBytes.add(bytes.length));
+        return content;
     }
 
     @Override
     public InputStream openRange(String key, long offset, long length) {
         requestCount.increment();
-        return super.openRange(key, offset, length);
+        CountingInputStream input = new CountingInputStream(super.openRange(key, offset, length));
+        return new FilterInputStream(input) {
+            private long countedBytes;
+
+            @Override
+            public void close() throws IOException {
+                readBytes.add(input.getCount() - countedBytes);
+                countedBytes = input.getCount();
+                super.close();
+            }
+        };
     }
 
     @Override
     public byte[] readAtMost(String key, long offset, int length) {
         requestCount.increment();
-        return getDelegate().readAtMost(key, offset, length);
+        byte[] bytes = getDelegate().readAtMost(key, offset, length);
+        readBytes.add(bytes.length);
+        return bytes;
     }
 
     @Override

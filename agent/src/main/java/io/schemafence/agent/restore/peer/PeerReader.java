@@ -56,6 +56,7 @@ public final class PeerReader implements AutoCloseable {
      *
      * @param downloads limits the concurrent reads
      * @param receivedBytes counts what the readers have returned
+     * @param listingNanos adds up the calls of {@link #awaitListings} that have succeeded
      */
     public record Shared(
             RestoreId restoreId,
@@ -63,7 +64,8 @@ public final class PeerReader implements AutoCloseable {
             ReaderHealth health,
             DownloadPermits permits,
             Executor downloads,
-            LongAdder receivedBytes) {}
+            LongAdder receivedBytes,
+            LongAdder listingNanos) {}
 
     public PeerReader(Shared shared) {
         this.shared = shared;
@@ -76,6 +78,7 @@ public final class PeerReader implements AutoCloseable {
      */
     public Map<HostId, FragmentListing> awaitListings(Map<HostId, Peer> readers, ListFragmentsRequest request)
             throws InterruptedException {
+        long startNanos = System.nanoTime();
         Map<HostId, FragmentListing> listings = new TreeMap<>();
         Set<Peer> failedReaders = new HashSet<>();
         while (listings.size() < readers.size()) {
@@ -119,6 +122,7 @@ public final class PeerReader implements AutoCloseable {
                 Thread.sleep(RETRY_DELAY.toMillis());
             }
         }
+        shared.listingNanos().add(System.nanoTime() - startNanos);
         return listings;
     }
 

@@ -48,7 +48,7 @@ public record PlannedTable(
     public PlannedTable selectRanges(ImmutableRangeSet<Long> ranges) {
         ImmutableRangeSet<Long> selected = targetRanges.intersection(ranges);
         Map<HostId, ImmutableRangeSet<Long>> sources = new TreeMap<>(sourceRanges);
-        sources.values().removeIf(owned -> owned.intersection(selected).isEmpty());
+        sources.values().removeIf(owned -> selected.asRanges().stream().noneMatch(owned::intersects));
         return new PlannedTable(id, definition, sourceKeyspace, sources, selected, disks, skippedRanges);
     }
 

@@ -2,12 +2,15 @@ package io.schemafence.manager.restore.data;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;
 import io.schemafence.manager.restore.ring.Ring;
+import io.schemafence.manager.restore.shuffle.IsolatedTargets;
 import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -23,18 +26,25 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes every available node load the ranges that it lacks from the backup, for as long as the event loop runs. It
  * follows changes of the ring and the return of nodes. A permanent failure of a node is thrown from the loop.
  */
 public final class DataLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataLoader.class);
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+
+    /** Begins when a node reports a failed reader. Meanwhile two readers that are at fault can be replaced. */
+    private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(40);
 
     private final Map<HostId, NodeLoader> loaders = new HashMap<>();
     private final TargetNodes nodes;
     private final FilledRanges filled;
     private final LoadContext context;
+    private Set<HostId> isolatedNodes = Set.of();
     private boolean stopped;
 
     /**
@@ -72,6 +82,11 @@ public final class DataLoader {
 
     public boolean isStopped() {
         return stopped;
+    }
+
+    /** Returns the nodes for which the load waits. An isolated node still gets its schedule, and counts again once it gets rows. */
+    public Set<HostId> getAwaitedNodes() {
+        return Sets.difference(nodes.getAwaitedNodes(), isolatedNodes).immutableCopy();
     }
 
     /** Returns the last failure of one node that keeps failing, or an empty string. */
@@ -125,6 +140,11 @@ public final class DataLoader {
     /** Lets the nodes import {@code tables}, which exist at {@code epoch}. Each table must be passed once. */
     public void permitImport(List<TablePlan> tables, Epoch epoch) {
         if (!tables.isEmpty()) {
+            LOGGER.info(
+                    "{} has {} more tables to import after {} ms",
+                    context.requests().getRestoreId(),
+                    tables.size(),
+                    nodes.getLoop().getTime().toMillis());
             context.imports().add(context.requests().createImportRequest(tables, epoch));
             updateLoaders();
         }
@@ -159,7 +179,7 @@ public final class DataLoader {
     private boolean isTrueOfQuorum(Predicate<HostId> condition) {
         Ring ring = getFilledRanges().getRing();
         Set<HostId> awaitedReplicas =
-                Sets.intersection(nodes.getAwaitedNodes(), ring.getReplicas()).immutableCopy();
+                Sets.intersection(getAwaitedNodes(), ring.getReplicas()).immutableCopy();
         return awaitedReplicas.stream().allMatch(condition)
                 && ring.findKeyspacesWithoutQuorum(awaitedReplicas).isEmpty();
     }
@@ -177,6 +197,7 @@ public final class DataLoader {
                 loaders.computeIfAbsent(hostId, key -> new NodeLoader(context, hostId, missing));
             }
         }
+        updateIsolatedNodes();
         context.shuffle().updateSchedules(getAwaitedLoaders());
         nodes.getAvailableNodes().stream()
                 .map(loaders::get)
@@ -184,7 +205,33 @@ public final class DataLoader {
                 .forEach(NodeLoader::sendDueCalls);
     }
 
+    private void updateIsolatedNodes() {
+        Set<HostId> awaited = nodes.getAwaitedNodes();
+        SetMultimap<HostId, HostId> failedReaders = HashMultimap.create();
+        Maps.filterKeys(loaders, awaited::contains)
+                .forEach((hostId, loader) ->
+                        failedReaders.putAll(hostId, loader.getReadersFailedFor(ISOLATION_TIMEOUT)));
+        // A reader that is down or failing explains the complaints about it.
+        failedReaders
+                .values()
+                .removeIf(reader -> !nodes.getAvailableNodes().contains(reader)
+                        || !loaders.containsKey(reader)
+                        || !loaders.get(reader).isServing());
+        Set<HostId> isolated = IsolatedTargets.selectIsolatedTargets(
+                failedReaders,
+                omitted -> filled.getRing()
+                        .findKeyspacesWithoutQuorum(Sets.difference(awaited, omitted))
+                        .isEmpty());
+        if (!isolated.equals(isolatedNodes)) {
+            LOGGER.warn(
+                    "{} continues without the nodes {}, whose agents do not reach the peer ports of their readers",
+                    context.requests().getRestoreId(),
+                    nodes.describeAddresses(isolated));
+        }
+        isolatedNodes = isolated;
+    }
+
     private Map<HostId, NodeLoader> getAwaitedLoaders() {
-        return new TreeMap<>(Maps.filterKeys(loaders, nodes.getAwaitedNodes()::contains));
+        return new TreeMap<>(Maps.filterKeys(loaders, getAwaitedNodes()::contains));
     }
 }

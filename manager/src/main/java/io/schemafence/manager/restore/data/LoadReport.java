@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What the nodes have reported about their loads, added up. */
@@ -20,6 +21,7 @@ public final class LoadReport {
     private static final int MAX_MISSING_FILE_COUNT = 200;
 
     private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
+    private final Map<HostId, NodeTimeline> timelines = new TreeMap<>();
     private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
     private final Set<String> damagedObjectKeys = new TreeSet<>();
     private final Map<String, String> importRejections = new HashMap<>();
@@ -70,6 +72,15 @@ public final class LoadReport {
         return Optional.ofNullable(importRejections.get(targetId.toString()));
     }
 
+    /** Returns the times and totals of each node that has reported. */
+    public List<String> describeTimelines() {
+        return timelines.values().stream().map(NodeTimeline::describeFigures).toList();
+    }
+
+    NodeTimeline getTimeline(HostId hostId, String address) {
+        return timelines.computeIfAbsent(hostId, unused -> new NodeTimeline(address));
+    }
+
     void addReport(HostId hostId, NodeRestoreProgress report) {
         NodeRestoreProgress last = lastReports.getOrDefault(hostId, NodeRestoreProgress.getDefaultInstance());
         if (lastReports.put(hostId, report) == null && report.getDownloadedBytes() + report.getStagedBytes() > 0) {
@@ -109,7 +120,7 @@ public final class LoadReport {
     }
 
     /** A counter that has fallen belongs to a restarted job. */
-    private static long computeIncrease(long last, long current) {
+    static long computeIncrease(long last, long current) {
         return current >= last ? current - last : current;
     }
 }

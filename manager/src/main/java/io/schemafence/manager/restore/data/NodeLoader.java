@@ -124,6 +124,10 @@ final class NodeLoader {
         return getLastReport().getScheduleVersion() != 0;
     }
 
+    boolean isServing() {
+        return hasSchedule() && !hasFailedFor(Duration.ZERO);
+    }
+
     boolean lacksBatches() {
         return !isOnlyReader() && !attempt.staged;
     }
@@ -137,6 +141,13 @@ final class NodeLoader {
                 ? getLastReport().getFailedReadersList().stream()
                         .map(HostId::fromBytes)
                         .toList()
+                : List.of();
+    }
+
+    /** Returns the readers that the node reports as failed, if it has reported some for all of the last {@code duration}. */
+    List<HostId> getReadersFailedFor(Duration duration) {
+        return readerFailureStartTime != null && loop.hasElapsed(duration, readerFailureStartTime)
+                ? getFailedReaders()
                 : List.of();
     }
 
@@ -292,6 +303,7 @@ final class NodeLoader {
 
     private void recordReport(NodeRestoreProgress progress) {
         context.report().addReport(hostId, progress);
+        context.report().getTimeline(hostId, node.getAddress()).addReport(progress, loop.getTime());
         lastReport = progress;
         stagedBatches = BitSet.valueOf(progress.getStagedBatches().toByteArray());
         if (progress.getStagedBytes() > maxStagedBytes) {

@@ -102,11 +102,14 @@ final class SourceSurvey {
     }
 
     private void describeNextSource() {
+        if (result.isDone()) {
+            return;
+        }
         listener.setNodeCounts(describedCount, sourceCount);
         HostId source = remainingSources.poll();
         if (describedCount == sourceCount) {
             result.complete(sizes);
-        } else if (source != null && !result.isDone()) {
+        } else if (source != null) {
             nodes.getLoop()
                     .onCompletion(
                             nodes.retryCall(() -> callNextAgent(source)),
