@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts records and checkpoints to and from their stored form: JSON, in an envelope with its SHA-256. */
 public final class CatalogCodec {
     /** The newest format that this version reads and writes. docs/format.md says when a change must raise it. */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** The format that this version writes until a record needs a newer one. */
     static final int MIN_WRITTEN_VERSION = 2;
@@ -132,7 +132,7 @@ public final class CatalogCodec {
 
     static byte[] encodePoint(BackupEntry point) {
         return wrapContent(formatJson(MAPPER.createObjectNode()
-                .put(MIN_READER_VERSION, RecordVersions.CONTINUOUS.minReader())
+                .put(MIN_READER_VERSION, RecordVersions.SAVED_DATA.minReader())
                 .setAll((ObjectNode) BackupFormat.ENTRY.encode(point))));
     }
 

@@ -36,7 +36,7 @@ class FormatEvolutionTest {
     @Test
     void raisedWriterVersionStopsWritersAndDeletersButNoReader() {
         BackupId id = fixture.takeBackup(TableSelection.ALL);
-        storeNextRecord(2, 5, "{'type':'future_pin'}");
+        storeNextRecord(2, 6, "{'type':'future_pin'}");
 
         assertThat(CatalogFixture.openCatalog(store).read().backups()).containsOnlyKeys(id);
         assertThat(CatalogCodec.toJson(catalog.readRecord(3).event())
@@ -52,9 +52,9 @@ class FormatEvolutionTest {
 
     @Test
     void raisedReaderVersionStopsReaders() {
-        storeNextRecord(5, 5, PAUSE_JSON);
+        storeNextRecord(6, 6, PAUSE_JSON);
 
-        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 5", "needs a newer version");
+        assertThatThrownBy(catalog::read).hasMessageContainingAll("min_reader_version is 6", "needs a newer version");
     }
 
     @Test
@@ -78,18 +78,24 @@ class FormatEvolutionTest {
     }
 
     @Test
-    void adoptionThatHoldsABackupRaisesOnlyTheWriterVersion() {
-        BackupId id = fixture.takeBackup(TableSelection.ALL);
-        assertThat(fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER))
-                        .log()
-                        .minWriterVersion())
-                .isEqualTo(2);
+    void formatRisesWithTheFirstCommit() {
+        BackupId id = fixture.startBackup(TableSelection.ALL);
+        assertThat(catalog.read().log().minWriterVersion()).isEqualTo(2);
 
-        CatalogState state = fixture.append(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, id));
+        CatalogState state = fixture.append(CatalogFixture.createCommit(id, BackupStatus.RESTORABLE, List.of()));
 
         for (byte[] stored : List.of(store.get(RecordLog.getKey(state.position())), CatalogCodec.encodeState(state))) {
-            assertThat(stored).asString().contains("\"min_reader_version\":2", "\"min_writer_version\":4");
+            assertThat(stored).asString().contains("\"min_reader_version\":5", "\"min_writer_version\":5");
         }
+    }
+
+    @Test
+    void adoptionThatHoldsABackupRaisesOnlyTheWriterVersion() {
+        assertThat(RecordVersions.ofEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER)))
+                .isEqualTo(new RecordVersions(2, 2));
+        assertThat(RecordVersions.ofEvent(
+                        new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, BackupId.generate())))
+                .isEqualTo(new RecordVersions(2, 4));
     }
 
     @Test
@@ -97,7 +103,7 @@ class FormatEvolutionTest {
         fixture.takeBackup(TableSelection.ALL);
         store.put(
                 "catalog/checkpoints/000000000002-a.json.gz",
-                Checkpoints.compress(wrapJson("{'min_reader_version':4}")));
+                Checkpoints.compress(wrapJson("{'min_reader_version':6}")));
 
         assertThat(CatalogFixture.openCatalog(store).confirmState()).isEqualTo(catalog.read());
     }

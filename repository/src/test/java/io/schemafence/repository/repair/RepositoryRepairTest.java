@@ -11,6 +11,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.Catalog;
+import io.schemafence.repository.catalog.CatalogCodec;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogFixture;
 import io.schemafence.repository.catalog.CatalogRepair;
@@ -94,7 +95,7 @@ class RepositoryRepairTest {
         Map<String, byte[]> objects = copyObjects("");
         List<String> keys =
                 objects.keySet().stream().filter(key -> !key.contains("/pack-")).toList();
-        assertThat(keys).hasSize(14 * 2 + 1 + 7 * 4 * 2);
+        assertThat(keys).hasSize(14 * 2 + 2 + 7 * 4 * 2);
         for (String key : keys) {
             for (Runnable damage :
                     List.<Runnable>of(() -> store.delete(List.of(key)), () -> store.put(key, new byte[90]))) {
@@ -285,7 +286,7 @@ class RepositoryRepairTest {
 
         CatalogState state = openCatalog(store).confirmState();
         assertThat(state.getBackup(id).isRestorable()).isTrue();
-        assertThat(state.log().minWriterVersion()).isEqualTo(3);
+        assertThat(state.log().minWriterVersion()).isEqualTo(CatalogCodec.FORMAT_VERSION);
         assertThat(history.streamKeys(id))
                 .anyMatch(key -> key.contains("/session-"))
                 .allMatch(key -> store.findSize(key).isPresent());

@@ -9,6 +9,7 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,21 +46,33 @@ class MixedVersionIT {
         ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
         awaitPoint();
 
+        // A manager that was overlooked saves nothing of an upgraded node.
+        upgradeProcess(cluster.getAgent(1));
+        Polling.waitUntil("a backup lacks the upgraded node", () -> {
+            JsonNode backup = attemptBackup();
+            assertThat(backup.path("coverage").asText())
+                    .as("coverage of %s", backup)
+                    .isNotEqualTo("all");
+            return backup.toString().contains("the manager has backup protocol version 0, but the agent has version");
+        });
+
         upgradeProcess(cluster.getManager(1));
         awaitRefusal("the agent has backup protocol version 0, but the manager has version");
-        upgradeProcess(cluster.getAgent(1));
-        assertThat(attemptBackup().path("status").asText()).isNotEqualTo("restorable");
         assertThat(cluster.runCli("status", "--json").stdout()).contains("version_mismatch");
         upgradeProcess(cluster.getAgent(2));
         Polling.waitUntil("a backup is restorable", () -> isRestorable(attemptBackup()));
 
-        // A manager that was overlooked saves nothing of the upgraded nodes.
-        cluster.getManager(1).stop();
-        usePreviousVersion(cluster.getManager(1), "manager");
-        cluster.getManager(1).start();
-        awaitRefusal("the manager has backup protocol version 0, but the agent has version");
-        upgradeProcess(cluster.getManager(1));
+        // The previous version neither reads nor changes a repository of format 5.
+        ServiceProcess manager = cluster.getManager(1);
+        manager.stop();
+        assertThat(CommandResult.runCommand(buildPreviousCommand(manager, "list"), Map.of(), Polling.TIMEOUT)
+                        .stderr())
+                .contains("needs a newer version");
+        usePreviousVersion(manager, "manager");
+        manager.start();
+        awaitRefusal("needs a newer version");
 
+        upgradeProcess(manager);
         upgradeProcess(cluster.getAgent(3));
         Polling.waitUntil(
                 "a backup has all nodes",
@@ -136,12 +149,16 @@ class MixedVersionIT {
     }
 
     private static void usePreviousVersion(ServiceProcess process, String subcommand) {
+        process.setCommandMapper(command -> buildPreviousCommand(process, subcommand));
+    }
+
+    private static List<String> buildPreviousCommand(ServiceProcess process, String subcommand) {
         String home = requireNonNull(System.getenv(HOME_VARIABLE), HOME_VARIABLE + " is not set: see CONTRIBUTING.md");
-        process.setCommandMapper(command -> List.of(
+        return List.of(
                 home + "/bin/schemafence",
                 "--config",
                 process.getDirectory().resolve("schemafence.yaml").toString(),
-                subcommand));
+                subcommand);
     }
 
     private static void upgradeProcess(ServiceProcess process) {
