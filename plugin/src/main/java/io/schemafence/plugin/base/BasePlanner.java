@@ -92,6 +92,7 @@ public final class BasePlanner implements AutoCloseable {
     /** Must be called about once a second. Without {@code minimumFreeBytes}, the default applies. */
     public void enforceLimits(OptionalLong minimumFreeBytes) {
         generations.getAdditionPins().enforceLimits(minimumFreeBytes);
+        generations.pollOperations();
     }
 
     /** Releases the added SSTables, and pins no later one. The bases that lack them become invalid. */

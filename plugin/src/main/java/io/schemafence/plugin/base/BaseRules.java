@@ -18,12 +18,17 @@ import org.apache.cassandra.notifications.TruncationNotification;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which tables can have a base, and which events invalidate one. */
 public final class BaseRules {
-    /** A base expires at gc_grace_seconds. Below this, its renewals would cost more than the snapshots that they save. */
-    private static final Duration MIN_GC_GRACE = Duration.ofMinutes(10);
+    /** If a table can purge a write sooner, renewals that anticipate its purges would cost more than the bases that those end. */
+    private static final Duration MIN_ANTICIPATED_PURGE_AGE = Duration.ofMinutes(10);
+
+    /** Above the age of any base. */
+    private static final Duration UNLIMITED_AGE = Duration.ofSeconds(Integer.MAX_VALUE);
 
     /** The time for a renewal and for the one that precedes it. */
     private static final Duration RENEWAL_MARGIN = Duration.ofMinutes(30);
@@ -45,7 +50,7 @@ public final class BaseRules {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_SYSTEM_TABLE);
         } else if (MessagingService.current_version < MessagingService.VERSION_60) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_COMPATIBILITY_MODE);
-        } else if (table.isView() || !Iterables.isEmpty(keyspace.views.forTable(table.id))) {
+        } else if (table.isView()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_VIEW);
         } else if (table.requiresAccordSupport()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_ACCORD);
@@ -53,33 +58,34 @@ public final class BaseRules {
                 || MemtableConfigurations.hasUnloggedMemtable()
                 || memtables.streamToMemtable()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_DURABLE);
-        } else if (table.isCounter()) {
-            return Optional.of(FallbackCause.FALLBACK_CAUSE_COUNTER);
         } else if (table.isCompactTable()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE);
         } else if (EncodingDefects.hasMisorderedColumn(table.regularAndStaticColumns())) {
             // The commit log lacks the deletions of such a column.
             return Optional.of(FallbackCause.FALLBACK_CAUSE_COLUMN_NAME);
-        } else if (isExpired(table, MIN_GC_GRACE)) {
-            return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
         }
         return Optional.empty();
     }
 
-    /** Returns whether the node may have purged a tombstone that was written after a base of age {@code baseAge}. */
-    static boolean isExpired(TableMetadata table, Duration baseAge) {
-        return baseAge.compareTo(Duration.ofSeconds(table.params.gcGraceSeconds)) > 0;
+    /** A stream applies its rows to such a table without the log. */
+    static boolean hasViews(@Nullable KeyspaceMetadata keyspace, TableId tableId) {
+        return keyspace != null && !Iterables.isEmpty(keyspace.views.forTable(tableId));
     }
 
-    /** Returns whether a renewal must start, so that it ends before a base of age {@code baseAge} expires. */
+    /**
+     * Returns whether a renewal must start, so that it ends before the node can purge what was written after a base of age
+     * {@code baseAge}. Such a purge makes the base invalid.
+     */
     static boolean isExpiring(TableMetadata table, Duration baseAge) {
         return baseAge.compareTo(computeRenewalAge(table)) > 0;
     }
 
     /** Returns the age above which a base {@link #isExpiring}. */
     static Duration computeRenewalAge(TableMetadata table) {
-        Duration gcGrace = Duration.ofSeconds(table.params.gcGraceSeconds);
-        return Comparators.max(gcGrace.dividedBy(2), gcGrace.minus(RENEWAL_MARGIN));
+        Duration purgeAge = Duration.ofSeconds(Math.max(table.params.gcGraceSeconds, table.params.defaultTimeToLive));
+        return purgeAge.compareTo(MIN_ANTICIPATED_PURGE_AGE) < 0
+                ? UNLIMITED_AGE
+                : Comparators.max(purgeAge.dividedBy(2), purgeAge.minus(RENEWAL_MARGIN));
     }
 
     /** Returns whether {@code notification} reports a change of the table's rows that neither the log nor an added SSTable describes. */
@@ -94,7 +100,7 @@ public final class BaseRules {
 
     /**
      * Returns whether {@code after} cannot stand for {@code before} in a cut. A column that is added again can have another
-     * type, and a higher gc_grace_seconds would hide that a base has expired.
+     * type. A higher gc_grace_seconds ends a deliberate purge, whose bound would otherwise apply to all later bases.
      */
     static boolean invalidatesBase(TableMetadata before, TableMetadata after) {
         return after.params.gcGraceSeconds > before.params.gcGraceSeconds

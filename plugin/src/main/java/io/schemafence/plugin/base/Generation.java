@@ -11,6 +11,8 @@ final class Generation {
     private final long randomValue;
     private final AddedSstables additions = new AddedSstables();
     private volatile boolean mayHaveUnloggedStream;
+    private volatile boolean hasViews;
+    private volatile boolean hasViewStream;
     private volatile boolean ended;
 
     private Generation(boolean mayHaveUnloggedStream) {
@@ -22,7 +24,7 @@ final class Generation {
         this.mayHaveUnloggedStream = mayHaveUnloggedStream;
     }
 
-    /** Returns the generation of a table whose past is unknown, or whose eligibility has changed. */
+    /** Returns the generation of a table whose past is unknown, or whose eligibility or views have changed. */
     static Generation createFirst() {
         return new Generation(true);
     }
@@ -39,7 +41,22 @@ final class Generation {
     }
 
     Generation createNext() {
-        return new Generation(mayHaveUnloggedStream);
+        Generation next = new Generation(mayHaveUnloggedStream);
+        next.hasViewStream = hasViewStream;
+        return next;
+    }
+
+    void recordViews() {
+        hasViews = true;
+    }
+
+    /** Notes the start of a stream that applies its rows without the log if the table has views at its end. */
+    void recordViewStream() {
+        hasViewStream = true;
+    }
+
+    boolean hasUnloggedStream() {
+        return hasViews && hasViewStream;
     }
 
     /** Must be called whenever this ceases to be the generation of its table. */
@@ -61,7 +78,7 @@ final class Generation {
     }
 
     /**
-     * Returns why writes that began while the table was ineligible may still bypass the log.
+     * Returns why a stream that began before this generation may still bypass the log.
      *
      * @param hasIncomingStream reads the streams after the caller has found the table's definition eligible
      */

@@ -7,11 +7,13 @@ import org.apache.cassandra.db.lifecycle.View;
 public final class NewBase {
     private final AddedSstables additions;
     private final TableBase withoutAdditions;
+    private final boolean isCounter;
     private volatile long additionCount;
 
-    NewBase(AddedSstables additions, TableBase withoutAdditions) {
+    NewBase(AddedSstables additions, TableBase withoutAdditions, boolean isCounter) {
         this.additions = additions;
         this.withoutAdditions = withoutAdditions;
+        this.isCounter = isCounter;
     }
 
     /** Must precede each attempt to pin the table's view. */
@@ -21,7 +23,12 @@ public final class NewBase {
 
     /** Returns false if an addition was concurrent, so that the caller must pin again. Otherwise it must call {@link #endUpload}. */
     public boolean tryStartUpload(View view) {
-        return additions.tryStartUpload(additionCount, view);
+        boolean isStarted = additions.tryStartUpload(additionCount, view);
+        if (isStarted && isCounter && CounterTombstones.mayBeInSstables(view)) {
+            // The SSTable's notification can arrive after a compaction has purged the tombstone.
+            additions.skipAddition();
+        }
+        return isStarted;
     }
 
     public void endUpload() {

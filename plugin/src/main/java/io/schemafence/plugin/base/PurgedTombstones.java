@@ -1,6 +1,7 @@
 package io.schemafence.plugin.base;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.schemafence.protocol.log.SealedTable;
 import io.schemafence.protocol.log.TablePurge;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class PurgedTombstones {
     private static final long CLOCK_MARGIN_SECONDS = 60;
 
     private final TombstoneHistory history = new TombstoneHistory();
+
+    /** By the time of expiry instead of the time of the write. With a TTL above gc_grace_seconds, this is the closer bound. */
+    private final TombstoneHistory expirations = new TombstoneHistory();
 
     /** For each input of a running compaction, the lowest write timestamp in the SSTables that the compaction may not have seen. */
     private final Map<Descriptor, Long> minConcurrentTimestamps = new HashMap<>(0);
@@ -124,6 +128,7 @@ final class PurgedTombstones {
                             computeMinDeletionSeconds(sstable),
                             Math.min(sstable.getMinLocalDeletionTime(), minWriteSeconds)),
                     sstable.getMaxTimestamp());
+            expirations.addTombstones(sstable.getMinLocalDeletionTime(), sstable.getMaxTimestamp());
         }
     }
 
@@ -141,6 +146,7 @@ final class PurgedTombstones {
     /** Takes a value that the table has, or has had until now. */
     void recordGcGrace(int gcGraceSeconds) {
         history.advanceGcBefore(FBUtilities.nowInSeconds() - gcGraceSeconds);
+        expirations.advanceGcBefore(FBUtilities.nowInSeconds());
     }
 
     void recordCompaction(Tracker tracker, SSTableReader input) {
@@ -165,7 +171,10 @@ final class PurgedTombstones {
         recordGcGrace(tracker.cfstore.metadata().params.gcGraceSeconds);
         return input.getMinLocalDeletionTime() <= FBUtilities.nowInSeconds()
                         && history.isPurgeable(computeMinDeletionSeconds(input))
-                ? Math.min(input.getMaxTimestamp(), history.getMaxPurgeableTimestamp())
+                ? Longs.min(
+                        input.getMaxTimestamp(),
+                        history.getMaxPurgeableTimestamp(),
+                        expirations.getMaxPurgeableTimestamp())
                 : NO_PURGE;
     }
 
@@ -197,9 +206,12 @@ final class PurgedTombstones {
 
     /** Memtable.NO_MIN_TIMESTAMP is -1, which counts as old. */
     private boolean mayHideMemtable(Tracker tracker, long purgedTimestamp) {
-        return Iterables.any(
-                Iterables.concat(tracker.getView().getAllMemtables(), memtableStartSeconds.keySet()),
-                memtable -> mayHide(purgedTimestamp, memtable.getMinTimestamp()));
+        return Iterables.any(listMemtables(tracker), memtable -> mayHide(purgedTimestamp, memtable.getMinTimestamp()));
+    }
+
+    /** Returns the memtables whose flush has not been notified. */
+    Iterable<Memtable> listMemtables(Tracker tracker) {
+        return Iterables.concat(tracker.getView().getAllMemtables(), memtableStartSeconds.keySet());
     }
 
     /** Reads use the finished part of a compaction's output before its notification, while a base pins its inputs. */

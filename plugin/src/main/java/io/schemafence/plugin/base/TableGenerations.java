@@ -2,6 +2,7 @@ package io.schemafence.plugin.base;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.log.MutationLog;
@@ -16,7 +17,9 @@ import io.schemafence.protocol.log.TablePurge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -25,8 +28,11 @@ import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.streaming.StreamOperation;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
@@ -34,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a table's generation at each event that invalidates its bases, before the operation that caused it returns.
- * It listens to nothing until a generation is read. Thread-safe.
+ * It listens to no table until its generation is read. Thread-safe.
  */
 public final class TableGenerations implements INotificationConsumer, ChangeListener, AutoCloseable {
     /** By identity, so a table that is created again with its old ID starts a new generation. */
@@ -46,6 +52,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
             new MapMaker().weakKeys().makeMap();
 
     private final NotifiedSstables notifiedSstables = new NotifiedSstables();
+    private final IncomingStreams streams =
+            new IncomingStreams((operation, tableIds) -> runListener(() -> recordStream(operation, tableIds)));
     private final MutationLog log;
     private final AdditionPins additionPins;
     private final OnlineReplay replay;
@@ -55,6 +63,70 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         this.log = log;
         additionPins = new AdditionPins(log, indexFiles, this::findGeneration);
         replay = OnlineReplay.observeReplays(table -> runListener(() -> invalidateReplayedTable(table)));
+        streams.observeStreams();
+    }
+
+    /** Finds the operations of Cassandra that have ended without an event. The caller must hold no monitor. */
+    void pollOperations() {
+        streams.removeEndedSessions();
+    }
+
+    boolean isReceivingStream(TableId tableId) {
+        return streams.isReceiving(tableId);
+    }
+
+    private void recordStream(StreamOperation operation, Set<TableId> tableIds) {
+        if (operation.requiresViewBuild()) {
+            tableIds.stream()
+                    .map(ClusterMetadata.current().schema::getTableMetadata)
+                    .filter(Objects::nonNull)
+                    .forEach(table -> findTracker(table).ifPresent(this::recordViewStream));
+        }
+    }
+
+    private synchronized void recordViewStream(Tracker tracker) {
+        Optional.ofNullable(generations.get(tracker)).ifPresent(Generation::recordViewStream);
+        endGenerationAfterUnloggedStream(tracker);
+    }
+
+    /** The generation remembers views, because one ends before the node publishes the epoch that creates or drops them. */
+    private synchronized void endGenerationAfterUnloggedStream(Tracker tracker) {
+        Generation generation = generations.get(tracker);
+        if (generation != null) {
+            if (hasViews(tracker)) {
+                generation.recordViews();
+            }
+            if (generation.hasUnloggedStream()) {
+                startGeneration(tracker, unused -> Generation.createFirst());
+            }
+        }
+    }
+
+    private static boolean hasViews(Tracker tracker) {
+        return BaseRules.hasViews(
+                ClusterMetadata.current().schema.getKeyspaces().getNullable(tracker.cfstore.metadata.keyspace),
+                tracker.cfstore.metadata.id);
+    }
+
+    /** While this holds, the table can have no base. The flush or the addition of the tombstone ends the generation. */
+    public synchronized boolean mayHaveCounterTombstone(TableMetadata table) {
+        return table.isCounter()
+                && findTracker(table)
+                        .filter(tracker -> mayHaveUnflushedCounterTombstone(tracker)
+                                || CounterTombstones.mayBeInSstables(tracker.getView()))
+                        .isPresent();
+    }
+
+    private boolean mayHaveUnflushedCounterTombstone(Tracker tracker) {
+        PurgedTombstones tombstones = purges.get(tracker);
+        return tombstones == null
+                || Iterables.any(tombstones.listMemtables(tracker), CounterTombstones::mayBeInMemtable);
+    }
+
+    private void endGenerationIfCounterIsDeleted(Tracker tracker, Iterable<SSTableReader> added) {
+        if (tracker.cfstore.metadata().isCounter() && CounterTombstones.mayBeInSstables(added)) {
+            invalidateBases(tracker);
+        }
     }
 
     AdditionPins getAdditionPins() {
@@ -72,10 +144,12 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
             return Optional.empty();
         }
         endGenerationIfWriteIsHidden(store.getTracker());
-        return Optional.of(generations.computeIfAbsent(store.getTracker(), tracker -> {
+        generations.computeIfAbsent(store.getTracker(), tracker -> {
             observeTable(tracker);
             return Generation.createFirst();
-        }));
+        });
+        endGenerationAfterUnloggedStream(store.getTracker());
+        return Optional.ofNullable(generations.get(store.getTracker()));
     }
 
     /** Returns empty if {@code generation} is no longer that of {@code table}. {@code base} has {@code additionCount} of its additions. */
@@ -104,6 +178,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         return TableStores.findStore(table.keyspace, table.id) == evidence.store()
                 && !evidence.generation().hasEnded()
                 && evidence.generation().getAdditions().getCount() == evidence.additionCount()
+                && !(table.isCounter()
+                        && mayHaveUnflushedCounterTombstone(evidence.store().getTracker()))
                 && !evidence.tombstones().mayHideWrite(evidence.store().getTracker())
                 && evidence.tombstones().findMaxPurgedTimestamp(baseStartNanos).isEmpty();
     }
@@ -141,6 +217,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         }
         tracker.getCompacting().forEach(input -> tombstones.recordCompaction(tracker, input));
         endGenerationIfWriteIsHidden(tracker);
+        endGenerationAfterUnloggedStream(tracker);
         return Optional.ofNullable(findGeneration(tracker))
                 .flatMap(Generation::sealGeneration)
                 .map(tombstones::sealState);
@@ -152,10 +229,14 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         Optional.ofNullable(generations.put(tracker, Generation.resumeGeneration(sealed)))
                 .ifPresent(Generation::end);
         updatePurges(tracker, tombstones -> tombstones.resumeState(sealed));
+        if (streams.isReceiving(tracker.cfstore.metadata.id)) {
+            recordViewStream(tracker);
+        }
     }
 
     /** Adds {@code flushed} to the table's bases, because the log may lack their rows. */
     public void addMissedFlush(Tracker tracker, List<SSTableReader> flushed) {
+        endGenerationIfCounterIsDeleted(tracker, flushed);
         updatePurges(tracker, tombstones -> flushed.forEach(sstable -> tombstones.recordAddition(tracker, sstable, 0)));
         Optional.ofNullable(findGeneration(tracker))
                 .ifPresent(generation -> additionPins.pinAddition(generation.getAdditions(), tracker, flushed));
@@ -189,7 +270,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
                 .toList();
     }
 
-    private synchronized boolean isUnaffectedBy(TablePurge purge) {
+    synchronized boolean isUnaffectedBy(TablePurge purge) {
         return TableStores.findStore(ClusterMetadata.current(), purge.getTableId())
                 .map(ColumnFamilyStore::getTracker)
                 .flatMap(tracker -> Optional.ofNullable(purges.get(tracker))
@@ -211,6 +292,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         if (sender instanceof Tracker tracker && BaseRules.invalidatesBase(notification)) {
             runListener(() -> invalidateBases(tracker));
         } else if (sender instanceof Tracker tracker) {
+            if (notification instanceof SSTableAddedNotification added) {
+                runListener(() -> endGenerationIfCounterIsDeleted(tracker, added.added));
+            }
             runListener(
                     () -> updatePurges(tracker, tombstones -> tombstones.handleNotification(notification, tracker)));
             runListener(() -> additionPins.handleNotification(notification, tracker));
@@ -263,7 +347,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private void applyEligibilityChange(TableChange change) {
         Optional<FallbackCause> before = BaseRules.findIneligibility(change.keyspaceBefore(), change.before());
         Optional<FallbackCause> after = BaseRules.findIneligibility(change.keyspaceAfter(), change.after());
-        if (before.isPresent() != after.isPresent()) {
+        if (before.isPresent() != after.isPresent()
+                || BaseRules.hasViews(change.keyspaceBefore(), change.before().id)
+                        != BaseRules.hasViews(change.keyspaceAfter(), change.after().id)) {
             replaceGeneration(change.before(), unused -> Generation.createFirst());
         }
     }
@@ -311,6 +397,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     public synchronized void close() {
         closed = true;
         replay.close();
+        streams.close();
         additionPins.close();
         removeGenerations();
         ClusterMetadataService.instance().log().removeListener(this);

@@ -1,6 +1,5 @@
 package io.schemafence.plugin.base;
 
-import com.google.common.base.Suppliers;
 import io.schemafence.plugin.log.MutationLog;
 import io.schemafence.plugin.node.TableStores;
 import io.schemafence.plugin.schema.SchemaConverter;
@@ -12,8 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.apache.cassandra.schema.DistributedSchema;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.TableId;
@@ -29,7 +26,6 @@ final class TablePlanner {
     private final LogCut cut;
     private final DistributedSchema schema = ClusterMetadata.current().schema;
     private final boolean hasUnloggedMemtable = MemtableConfigurations.hasUnloggedMemtable();
-    private final Supplier<Set<TableId>> streamedIds = Suppliers.memoize(IncomingStreams::listTableIds);
     private final List<BasePlan.ReusedTable> reusedTables = new ArrayList<>();
     private final List<BasePlan.Fallback> fallbacks = new ArrayList<>();
 
@@ -104,9 +100,11 @@ final class TablePlanner {
                 .setPluginInstance(position.pluginInstances().get(0))
                 .build();
         Optional<AddedSstables.Extension> extension = baseCount.flatMap(additions::findExtension);
-        Optional<FallbackCause> invalidity = findInvalidity(table, knownBase, newBase, extension.isPresent());
+        Optional<FallbackCause> invalidity =
+                findInvalidity(knownBase, newBase, extension.isPresent()).or(() -> anticipatePurgeCheck(purge));
         if (invalidity.isPresent()) {
-            return addFallback(table, invalidity.get(), Optional.of(new NewBase(additions, newBase)));
+            return addFallback(
+                    table, invalidity.get(), Optional.of(new NewBase(additions, newBase, table.isCounter())));
         }
         BasePlan.ReusedTable reused = new BasePlan.ReusedTable(
                 keyspace,
@@ -136,8 +134,10 @@ final class TablePlanner {
             KeyspaceMetadata keyspace, TableMetadata table, Generation generation) {
         return BaseRules.findIneligibility(keyspace, table)
                 .or(() -> log.isSelected(table)
-                        ? generation.findIneligibility(() -> streamedIds.get().contains(table.id))
-                        : Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_SELECTED));
+                        ? generation.findIneligibility(() -> generations.isReceivingStream(table.id))
+                        : Optional.of(FallbackCause.FALLBACK_CAUSE_NOT_SELECTED))
+                .or(() -> Optional.of(FallbackCause.FALLBACK_CAUSE_COUNTER)
+                        .filter(unused -> generations.mayHaveCounterTombstone(table)));
     }
 
     /** A new dictionary causes no event, and pinned additions are released only by a survey that examines their table. */
@@ -167,16 +167,21 @@ final class TablePlanner {
                         .build();
     }
 
+    /** The manager would ask this node too, and then discard the bases of all nodes that have purged, and repeat their cuts. */
+    private Optional<FallbackCause> anticipatePurgeCheck(Optional<TablePurge> purge) {
+        return purge.filter(found ->
+                        ClusterMetadata.current().directory.peerIds().size() > 1 && !generations.isUnaffectedBy(found))
+                .map(unused -> FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
     private Optional<FallbackCause> findInvalidity(
-            TableMetadata table, Optional<TableBase> knownBase, TableBase newBase, boolean isExtensible) {
+            Optional<TableBase> knownBase, TableBase newBase, boolean isExtensible) {
         if (knownBase.isEmpty()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_NO_BASE);
         } else if (!position.isSameLog() || knownBase.get().getReplayFrom() > newBase.getReplayFrom()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_LOG_GAP);
         } else if (!isExtensible || newBase.getDictionaryId() > knownBase.get().getDictionaryId()) {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
-        } else if (BaseRules.isExpired(table, computeAge(knownBase.get()))) {
-            return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE);
         }
         return Optional.empty();
     }

@@ -55,9 +55,7 @@ final class ImplicitLog {
                             Splitter.on('.').splitToList(table).toArray())
                     .one()
                     .getInt(0);
-            if (seconds > 0) {
-                cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + (seconds + 1));
-            }
+            cluster.executeDdl("ALTER TABLE " + table + " WITH gc_grace_seconds = " + (seconds + 1));
         }
     }
 

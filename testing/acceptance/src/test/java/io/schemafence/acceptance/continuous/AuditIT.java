@@ -99,7 +99,7 @@ class AuditIT {
     @Order(3)
     void backupUploadsAgainWhatTheStoreLosesWhileItRuns() {
         ContinuousBackups.stopPoints(cluster);
-        cluster.executeCql("CREATE TABLE shop.events (k int PRIMARY KEY, v blob) WITH gc_grace_seconds = 0");
+        cluster.executeCql("CREATE TABLE shop.events (k int PRIMARY KEY, v blob) WITH COMPACT STORAGE");
         Random random = new Random(1);
         for (int key = 0; key < 200; key++) {
             byte[] value = new byte[256 << 10];

@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.continuous;
 
-import static io.schemafence.acceptance.continuous.ContinuousBackups.assertFellBack;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.awaitBases;
@@ -129,7 +128,7 @@ class ContinuousBackupIT {
         changeRows();
 
         assertUsedLog(cluster, id, ORDERS);
-        assertFellBack(cluster, id, COUNTERS);
+        assertUsedLog(cluster, id, COUNTERS);
         assertThat(readTable(cluster, id, IDLE).get(0).base()).isPresent();
         cluster.runJson("verify", id, "--read-data");
         assertThat(restoreRows(cluster, id, ORDERS)).isEqualTo(expectedOrders);

@@ -6,10 +6,12 @@ import static io.schemafence.acceptance.continuous.ContinuousBackups.readRows;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,27 +133,70 @@ class ContinuousTablesIT {
 
     @Test
     void ineligibleTablesAlwaysFallBack() {
-        createTables("kinds", "viewed", "expiring", "plain");
+        createTables("kinds", "plain");
         cluster.executeDdl(
-                renderView("kinds.viewed"),
                 "CREATE TABLE kinds.accord" + COLUMNS + " WITH transactional_mode = 'full'",
                 "CREATE TABLE kinds.counters (id int PRIMARY KEY, total counter)",
                 renderCompactTable("kinds.compacted"));
-        setGcGrace(0, "kinds.expiring");
+        deleteRow("kinds.counters", 2);
         takeBackup(cluster);
 
-        insertRows(0, 5, "kinds.viewed", "kinds.expiring", "kinds.plain", "kinds.accord", "kinds.compacted");
+        insertRows(0, 5, "kinds.plain", "kinds.accord", "kinds.compacted");
         IntStream.range(0, 5)
                 .forEach(id -> cluster.executeCql("UPDATE kinds.counters SET total = total + 3 WHERE id = ?", id % 2));
 
-        String[] tables = {
-            "kinds.viewed", "kinds.viewed_view", "kinds.expiring", "kinds.accord", "kinds.counters", "kinds.compacted"
-        };
+        String[] tables = {"kinds.accord", "kinds.counters", "kinds.compacted"};
         String backupId = takeFallbackBackup(tables);
         assertUsedLog(cluster, backupId, "kinds.plain");
         assertRestores(backupId, "kinds_copy", tables);
         // Every later backup would wait for Accord's sync points.
         cluster.executeDdl("DROP TABLE kinds.accord", "DROP TABLE kinds_copy.accord");
+    }
+
+    @Test
+    void countersBaseTablesOfViewsAndTablesWithoutGcGraceUseTheLog() {
+        createTables("logged", "viewed", "expiring");
+        cluster.executeDdl(
+                renderView("logged.viewed"),
+                "ALTER TABLE logged.expiring WITH gc_grace_seconds = 0 AND default_time_to_live = 86400",
+                "CREATE TABLE logged.counters (id int PRIMARY KEY, total counter)");
+        String[] tables = {"logged.viewed", "logged.expiring", "logged.counters"};
+        for (int round = 0; round < 3; round++) {
+            insertRows(round * 5, round * 5 + 10, "logged.viewed", "logged.expiring");
+            deleteRow("logged.viewed", round);
+            IntStream.range(0, 5)
+                    .forEach(id ->
+                            cluster.executeCql("UPDATE logged.counters SET total = total + 3 WHERE id = ?", id % 2));
+            if (round == 0) {
+                takeBackup(cluster);
+            }
+            node.flushTables("logged");
+            node.compactTables("logged");
+        }
+
+        assertRestores(takeLogBackup(tables), "logged_copy", ObjectArrays.concat(tables, "logged.viewed_view"));
+
+        cluster.executeCql("UPDATE logged_copy.counters SET total = total + 1 WHERE id = 0");
+        assertThat(cluster.executeCql("SELECT total FROM logged_copy.counters WHERE id = 0")
+                        .one()
+                        .getLong(0))
+                .isEqualTo(28);
+    }
+
+    @Test
+    void rowsThatAStreamAppliesToTheBaseTableOfAViewAreRestored() {
+        String[] tables = createTables("loaded", "viewed");
+        insertRows(0, 5, tables);
+        Path files = TableFiles.exportTable(node, "loaded", "viewed");
+        cluster.executeDdl("TRUNCATE loaded.viewed", renderView("loaded.viewed"));
+        insertRows(5, 10, tables);
+        takeBackup(cluster);
+
+        runWithAgentPaused(() -> node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", files.toString()));
+
+        awaitEligibility(tables);
+        assertRestores(takeFallbackBackup(tables), "loaded_copy", "loaded.viewed", "loaded.viewed_view");
+        assertThat(readRows(cluster, "loaded_copy.viewed")).hasSize(10);
     }
 
     @Test

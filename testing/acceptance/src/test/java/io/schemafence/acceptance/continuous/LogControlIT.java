@@ -60,6 +60,7 @@ class LogControlIT {
                 "CREATE TABLE " + ORDERS + " (k int PRIMARY KEY, v blob)",
                 "CREATE TABLE " + SECRETS + " (k int PRIMARY KEY, v blob)",
                 "CREATE TABLE shop.counters (k int PRIMARY KEY, n counter)");
+        cluster.executeCql("DELETE FROM shop.counters WHERE k = 0");
         assertThat(cluster.runCli("status").stdout())
                 .containsPattern("Continuous backup +starts once a backup has ended");
         restartManager(

@@ -6,7 +6,6 @@ import static io.schemafence.acceptance.plugin.CutTables.toBytes;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_ACCORD;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COMPACT_STORAGE;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_COUNTER;
-import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GC_GRACE;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_LOG_GAP;
 import static io.schemafence.protocol.log.FallbackCause.FALLBACK_CAUSE_NOT_DURABLE;
@@ -361,8 +360,8 @@ class CutIT {
                 "CREATE KEYSPACE volatile" + REPLICATION + " AND durable_writes = false",
                 "CREATE TABLE shop.counters (id int PRIMARY KEY, total counter)",
                 "CREATE TABLE shop.compacted (id int PRIMARY KEY, total int) WITH COMPACT STORAGE",
-                "CREATE TABLE shop.accord (id int PRIMARY KEY) WITH transactional_mode = 'full'",
-                "CREATE TABLE shop.purged (id int PRIMARY KEY) WITH gc_grace_seconds = 599");
+                "CREATE TABLE shop.accord (id int PRIMARY KEY) WITH transactional_mode = 'full'");
+        cluster.executeCql("DELETE FROM shop.counters WHERE id = 1");
         List.of("volatile.items", "shop.excluded", "shop.viewed").forEach(table -> tables.createTable(table, 1));
         tables.createView("shop.viewed");
 
@@ -371,18 +370,16 @@ class CutIT {
                         "shop.counters", FALLBACK_CAUSE_COUNTER,
                         "shop.compacted", FALLBACK_CAUSE_COMPACT_STORAGE,
                         "shop.accord", FALLBACK_CAUSE_ACCORD,
-                        "shop.purged", FALLBACK_CAUSE_GC_GRACE,
-                        "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED,
-                        "shop.viewed", FALLBACK_CAUSE_VIEW)
+                        "shop.excluded", FALLBACK_CAUSE_NOT_SELECTED)
                 .forEach(cuts::assertPinnedWithoutBase);
-        cuts.assertPinnedWithoutBase("shop.viewed*", "shop.viewed_view", FALLBACK_CAUSE_VIEW);
+        assertThat(CutProbe.findCauses(cuts.takeCut("shop.viewed*"), "shop.viewed_view"))
+                .containsExactly(FALLBACK_CAUSE_VIEW);
     }
 
     @Test
     void renewalPinsNoMemtableOfIneligibleTable() {
         List<ByteString> tableIds =
-                List.of(tables.createTable("shop.renewed", 1), tables.createTable("shop.prefetched", 1));
-        cluster.executeDdl("ALTER TABLE shop.prefetched WITH gc_grace_seconds = 0");
+                List.of(tables.createTable("shop.renewed", 1), tables.createCompactTable("shop.prefetched", 1));
         node.flushTables("shop", "renewed", "prefetched");
         tables.insertRows("shop.renewed", 1, 2);
         tables.insertRows("shop.prefetched", 1, 2);
@@ -452,7 +449,7 @@ class CutIT {
     }
 
     @Test
-    void baseOlderThanGcGraceIsRenewed() {
+    void baseIsDueBeforeItsNodeCanPurgeLaterWrites() {
         ByteString tableId = tables.createTable("shop.aged", 1);
         TableBase base = cuts.takeCut("shop.aged").getBaseEntries(0).getBase();
         cuts.bases()
@@ -467,8 +464,11 @@ class CutIT {
         assertThat(cuts.listFallbacks().getExpiringTableIdsList()).containsExactly(tableId);
         cuts.assertReused("shop.aged");
 
-        cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 3600");
-        cuts.assertRenewed("shop.aged", FALLBACK_CAUSE_GC_GRACE);
+        cluster.executeDdl("ALTER TABLE shop.aged WITH gc_grace_seconds = 0");
+        assertThat(cuts.listFallbacks().getExpiringTableIdsList()).isEmpty();
+        cluster.executeDdl("ALTER TABLE shop.aged WITH default_time_to_live = 5400");
+        assertThat(cuts.listFallbacks().getExpiringTableIdsList()).containsExactly(tableId);
+        cuts.assertReused("shop.aged");
     }
 
     @Test

@@ -12,7 +12,17 @@ record CutTables(TestCluster cluster) {
     static final int ROW_BYTES = 10_000;
 
     ByteString createTable(String table, int rowCount) {
-        cluster.executeDdl("CREATE TABLE " + table + " (bucket int, id int, payload text, PRIMARY KEY (bucket, id))");
+        return createTable(table, rowCount, "");
+    }
+
+    /** Such a table can have no base. */
+    ByteString createCompactTable(String table, int rowCount) {
+        return createTable(table, rowCount, " WITH COMPACT STORAGE");
+    }
+
+    private ByteString createTable(String table, int rowCount, String options) {
+        cluster.executeDdl(
+                "CREATE TABLE " + table + " (bucket int, id int, payload text, PRIMARY KEY (bucket, id))" + options);
         insertRows(table, 0, rowCount);
         return toBytes(readId(table));
     }

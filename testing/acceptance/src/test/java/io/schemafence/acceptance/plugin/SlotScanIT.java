@@ -13,6 +13,7 @@ import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
 import io.schemafence.protocol.format.DataEntry;
 import io.schemafence.protocol.log.CutResult;
+import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.FallbackTables;
 import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
@@ -21,6 +22,7 @@ import io.schemafence.protocol.plugin.NodeStateRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cut that polls the slots of unchanged tables, against one that examines every table. And the limit of a backup's cut. */
 class SlotScanIT {
@@ -52,18 +56,30 @@ class SlotScanIT {
     private static PluginProbe plugin;
     private static CutTables tables;
 
+    private final Map<String, String> exports = new TreeMap<>();
     private CutProbe cuts;
     private int columnCount;
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(
-                settings -> settings.nodeCount(1).cmsCount(1).disableServices());
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
+                .cmsCount(1)
+                .disableServices()
+                .configureNodes(nodeSettings -> nodeSettings.putYaml(
+                        "memtable",
+                        Map.of(
+                                "configurations",
+                                Map.of(
+                                        "trie", Map.of("class_name", "TrieMemtable"),
+                                        "sharded", Map.of("class_name", "ShardedSkipListMemtable"))))));
         node = cluster.getNode(1);
         plugin = new PluginProbe(node);
         tables = new CutTables(cluster);
         plugin.awaitReady();
-        cluster.executeDdl("CREATE KEYSPACE shop" + REPLICATION, "CREATE KEYSPACE other" + REPLICATION);
+        cluster.executeDdl(
+                "CREATE KEYSPACE shop" + REPLICATION,
+                "CREATE KEYSPACE other" + REPLICATION,
+                "CREATE KEYSPACE counts" + REPLICATION);
     }
 
     @BeforeEach
@@ -77,6 +93,9 @@ class SlotScanIT {
         Random random = new Random(1);
         for (int index = 0; index < TABLE_COUNT; index++) {
             createTable("t" + index);
+            exports.put(
+                    "t" + index,
+                    TableFiles.exportTable(node, "shop", "t" + index).toString());
         }
         List<Map.Entry<String, Consumer<String>>> events =
                 new ArrayList<>(createEvents().entrySet());
@@ -135,6 +154,11 @@ class SlotScanIT {
         events.put("view", table -> {
             tables.createView("shop." + table);
             compareCuts("with view", "shop.*");
+            cuts.takeCut("shop.*");
+            assertThat(cuts.takeCut("shop.*").getReusedTableCount()).isEqualTo(TABLE_COUNT);
+            node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", exports.get(table));
+            compareCuts("stream with view", "shop.*");
+            assertThat(cuts.takeCut("shop.*").getReusedTableCount()).isEqualTo(TABLE_COUNT - 1);
             cluster.executeDdl("DROP MATERIALIZED VIEW shop." + table + "_view");
         });
         events.put(
@@ -165,6 +189,52 @@ class SlotScanIT {
             cuts = next;
         });
         return events;
+    }
+
+    /** The deletion follows a cut that has verified the table's slot, so that only the poll can find it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    partition | default | DELETE FROM %s WHERE id = 1
+                    range     | trie    | DELETE FROM %s WHERE id = 1 AND line > 0
+                    line      | sharded | DELETE FROM %s WHERE id = 1 AND line = 1
+                    cell      | trie    | DELETE total FROM %s WHERE id = 1 AND line = 1
+                    shared    | default | DELETE shared FROM %s WHERE id = 1
+                    batch     | default | BEGIN COUNTER BATCH UPDATE %1$s SET total = total + 1 WHERE id = 1 AND line = 2; DELETE FROM %1$s WHERE id = 1 AND line = 1; APPLY BATCH
+                    """)
+    void counterTableHasABaseOnlyWhileItHasNoTombstone(String name, String memtable, String deletion) {
+        String table = "counts." + name + "_deleted";
+        cluster.executeDdl(
+                "CREATE TABLE %s (id int, line int, total counter, shared counter STATIC, PRIMARY KEY (id, line)) WITH memtable = '%s'"
+                        .formatted(table, memtable));
+        cluster.executeCql("UPDATE " + table + " SET total = total + 1, shared = shared + 1 WHERE id = 1 AND line = 1");
+        cuts.assertRenewed(table, FallbackCause.FALLBACK_CAUSE_NO_BASE);
+        node.flushTables("counts");
+        cuts.assertReused(table);
+
+        cluster.executeCql(deletion.formatted(table));
+        cuts.assertPinnedWithoutBase(table, FallbackCause.FALLBACK_CAUSE_COUNTER);
+        node.flushTables("counts");
+        cuts.assertPinnedWithoutBase(table, FallbackCause.FALLBACK_CAUSE_COUNTER);
+
+        node.runNodetool("forcecompact", "counts", name + "_deleted", "1").requireSuccess();
+        cuts.assertRenewed(table, FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
+    }
+
+    /** The tombstone would hide each later increment in a restore, whatever its timestamp. */
+    @Test
+    void counterTombstoneThatIsAddedAndPurgedBetweenTwoCutsInvalidatesTheBase() {
+        cluster.executeDdl(
+                "CREATE TABLE counts.exported (id int PRIMARY KEY, total counter)",
+                "CREATE TABLE counts.joined (id int PRIMARY KEY, total counter)");
+        cluster.executeCql("DELETE total FROM counts.exported WHERE id = 1");
+        String files = TableFiles.exportTable(node, "counts", "exported").toString();
+        cuts.assertRenewed("counts.joined", FallbackCause.FALLBACK_CAUSE_NO_BASE);
+
+        node.runNodetool("import", "counts", "joined", files).requireSuccess();
+        node.runNodetool("forcecompact", "counts", "joined", "1").requireSuccess();
+        cluster.executeCql("UPDATE counts.joined SET total = total + 1 WHERE id = 1");
+
+        cuts.assertRenewed("counts.joined", FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 
     private void purgeTombstone(String table) {
@@ -231,8 +301,7 @@ class SlotScanIT {
     @Test
     void cutAboveItsLimitPinsNothingAndIneligibleTablesDoNotCount() {
         ByteString tableId = tables.createTable("other.large", 10);
-        ByteString ineligibleId = tables.createTable("other.purged", 10);
-        cluster.executeDdl("ALTER TABLE other.purged WITH gc_grace_seconds = 0");
+        ByteString ineligibleId = tables.createCompactTable("other.legacy", 10);
 
         PinnedSnapshot limited = takeLimitedCut();
         assertThat(limited.getHandlesList()).isEmpty();
