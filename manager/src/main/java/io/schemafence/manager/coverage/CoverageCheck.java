@@ -6,11 +6,8 @@ import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.KeyspaceOwnership;
-import io.schemafence.protocol.format.NodeRanges;
-import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.PlacementHistory;
-import io.schemafence.protocol.plugin.RangeReplicas;
 import io.schemafence.protocol.plugin.ReplicaPlacement;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
@@ -21,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -68,7 +64,7 @@ public final class CoverageCheck {
                 .forEach((group, groupNames) -> Multimaps.index(
                                 groupNames, name -> gapsByKeyspace.getOrDefault(name, Map.of()))
                         .asMap()
-                        .forEach((gaps, names) -> coverages.add(new RingCoverage(
+                        .forEach((gaps, names) -> coverages.add(RingCoverage.computeCoverage(
                                         history.getNodesList(),
                                         getPlacements(group),
                                         Maps.transformEntries(
@@ -77,7 +73,7 @@ public final class CoverageCheck {
                                                         Objects.requireNonNull(replica)
                                                                 .snapshotEpoch(),
                                                         gaps.getOrDefault(hostId, List.of()))))
-                                .computeCoverage()
+                                .toBuilder()
                                 .addAllKeyspaces(names)
                                 .setSystem(group.system())
                                 .build())));
@@ -104,21 +100,10 @@ public final class CoverageCheck {
     public List<KeyspaceOwnership> computeOwnership(Collection<String> keyspaces) {
         List<KeyspaceOwnership> ownership = new ArrayList<>();
         groupKeyspaces(keyspaces).forEach((group, names) -> {
-            Map<Integer, List<TokenRange>> rangesByNodeIndex = new TreeMap<>();
-            for (ReplicaPlacement placement : getPlacements(group)) {
-                for (RangeReplicas replicas : placement.getRangesList()) {
-                    replicas.getNodeIndexesList()
-                            .forEach(nodeIndex -> appendRange(
-                                    rangesByNodeIndex.computeIfAbsent(nodeIndex, key -> new ArrayList<>()),
-                                    replicas.getRange()));
-                }
-            }
-            KeyspaceOwnership.Builder builder = KeyspaceOwnership.newBuilder().addAllKeyspaces(names);
-            rangesByNodeIndex.forEach((nodeIndex, ranges) -> builder.addNodes(NodeRanges.newBuilder()
-                    .setHostId(history.getNodes(nodeIndex).getHostId())
-                    .addAllRanges(ranges)));
             if (!group.placementIndexes().isEmpty()) {
-                ownership.add(builder.build());
+                ownership.add(RingOwnership.computeOwnership(history.getNodesList(), getPlacements(group)).toBuilder()
+                        .addAllKeyspaces(names)
+                        .build());
             }
         });
         return ownership;
@@ -139,16 +124,5 @@ public final class CoverageCheck {
                 .map(history::getPlacements)
                 .sorted(Comparator.comparingLong(ReplicaPlacement::getFirstEpoch))
                 .toList();
-    }
-
-    private static void appendRange(List<TokenRange> ranges, TokenRange range) {
-        int lastIndex = ranges.size() - 1;
-        if (lastIndex >= 0 && ranges.get(lastIndex).getEnd() == range.getStart()) {
-            ranges.set(
-                    lastIndex,
-                    ranges.get(lastIndex).toBuilder().setEnd(range.getEnd()).build());
-        } else {
-            ranges.add(range);
-        }
     }
 }

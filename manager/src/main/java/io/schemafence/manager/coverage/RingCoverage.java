@@ -1,5 +1,8 @@
 package io.schemafence.manager.coverage;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -9,7 +12,6 @@ import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.KeyspaceCoverage;
 import io.schemafence.protocol.format.ReplicaQuorum;
 import io.schemafence.protocol.format.TokenRanges;
-import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.PlacementNode;
 import io.schemafence.protocol.plugin.RangeReplicas;
@@ -24,47 +26,92 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
-/** Computes, once, the coverage of keyspaces that have the same placements and the same gaps. */
+/**
+ * Computes the coverage of keyspaces that have the same placements and the same gaps. That is a function of a {@link Ring},
+ * which has no epoch or name, so consecutive backups of the same nodes share one result.
+ */
 final class RingCoverage {
     /** The key of a replication factor that applies to the whole cluster. */
     private static final String ALL_DATACENTERS = "";
 
-    /** A saved node's gaps: those that concern any write, and those too that concern only repaired data. */
-    private record Replica(Epoch snapshotEpoch, RangeSet<Long> uncountedRanges, RangeSet<Long> incompleteRanges) {}
+    /** About 60 MB: ten results for 1,000 nodes with 16 tokens. */
+    private static final int MAX_CACHED_RANGE_COUNT = 160_000;
+
+    private static final LoadingCache<Ring, KeyspaceCoverage> RESULTS = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_CACHED_RANGE_COUNT)
+            .weigher((Ring ring, KeyspaceCoverage coverage) -> ring.countRanges())
+            .build(CacheLoader.from(ring -> new RingCoverage(ring).walkRing()));
+
+    /**
+     * A saved node.
+     *
+     * @param placementCount the number of placements, from the first on, that can have been in force during its snapshot
+     * @param uncountedRanges the gaps that concern any write
+     * @param incompleteRanges those too that concern only repaired data
+     */
+    private record Replica(int placementCount, RangeSet<Long> uncountedRanges, RangeSet<Long> incompleteRanges) {}
+
+    private record Placement(Map<String, Integer> replicationFactors, List<RangeReplicas> ranges) {}
+
+    /** {@code savedReplicas} is keyed by the index into {@code nodes}. */
+    private record Ring(List<PlacementNode> nodes, List<Placement> placements, Map<Integer, Replica> savedReplicas) {
+        int countRanges() {
+            return 1
+                    + nodes.size()
+                    + placements.stream()
+                            .mapToInt(placement -> placement.ranges().size())
+                            .sum();
+        }
+    }
 
     /** At least {@code requiredCount} of the nodes are needed. */
     private record Quorum(List<Integer> nodeIndexes, int requiredCount) {}
 
     private final Map<Quorum, RangeSet<Long>> rangesByQuorum = new LinkedHashMap<>();
-    private final Map<Integer, Replica> savedReplicas = new HashMap<>();
+    private final Map<Integer, Replica> savedReplicas;
     private final List<PlacementNode> nodes;
-    private final List<ReplicaPlacement> placements;
+    private final List<Placement> placements;
+
+    private RingCoverage(Ring ring) {
+        nodes = ring.nodes();
+        placements = ring.placements();
+        savedReplicas = ring.savedReplicas();
+    }
 
     /**
-     * Prepares the computation.
+     * Returns the coverage without its keyspaces.
      *
      * @param placements oldest first
      * @param saved with only the gaps of the keyspaces in question
      */
-    RingCoverage(List<PlacementNode> nodes, List<ReplicaPlacement> placements, Map<HostId, SavedReplica> saved) {
-        this.nodes = nodes;
-        this.placements = placements;
+    static KeyspaceCoverage computeCoverage(
+            List<PlacementNode> nodes, List<ReplicaPlacement> placements, Map<HostId, SavedReplica> saved) {
+        Map<Integer, Replica> savedReplicas = new HashMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             SavedReplica replica = saved.get(HostId.fromBytes(nodes.get(index).getHostId()));
             if (replica != null) {
-                savedReplicas.put(index, classifyGaps(replica));
+                savedReplicas.put(index, describeReplica(replica, placements));
             }
         }
+        return RESULTS.getUnchecked(new Ring(
+                nodes,
+                placements.stream()
+                        .map(placement ->
+                                new Placement(placement.getReplicationFactorsMap(), placement.getRangesList()))
+                        .toList(),
+                savedReplicas));
     }
 
     /** Walks the ring in segments that no placement divides. */
-    KeyspaceCoverage.Builder computeCoverage() {
-        if (placements.isEmpty() || placements.stream().anyMatch(placement -> placement.getRangesCount() == 0)) {
+    private KeyspaceCoverage walkRing() {
+        if (placements.isEmpty()
+                || placements.stream().anyMatch(placement -> placement.ranges().isEmpty())) {
             return KeyspaceCoverage.newBuilder()
                     .setLevel(CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT)
-                    .addAllRangesAtRisk(TokenRanges.toRanges(TokenRanges.WHOLE_RING));
+                    .addAllRangesAtRisk(TokenRanges.toRanges(TokenRanges.WHOLE_RING))
+                    .build();
         }
         Set<CoverageLevel> levels = EnumSet.noneOf(CoverageLevel.class);
         RangeSet<Long> rangesAtRisk = TreeRangeSet.create();
@@ -74,11 +121,11 @@ final class RingCoverage {
             List<List<Integer>> replicaSets = new ArrayList<>();
             long end = Long.MAX_VALUE;
             for (int index = 0; index < placements.size(); index++) {
-                ReplicaPlacement placement = placements.get(index);
-                while (placement.getRanges(rangeIndexes[index]).getRange().getEnd() <= start) {
+                List<RangeReplicas> ranges = placements.get(index).ranges();
+                while (ranges.get(rangeIndexes[index]).getRange().getEnd() <= start) {
                     rangeIndexes[index]++;
                 }
-                RangeReplicas replicas = placement.getRanges(rangeIndexes[index]);
+                RangeReplicas replicas = ranges.get(rangeIndexes[index]);
                 replicaSets.add(replicas.getNodeIndexesList());
                 end = Math.min(end, replicas.getRange().getEnd());
             }
@@ -98,7 +145,7 @@ final class RingCoverage {
                 .addAllNodeIndexes(quorum.nodeIndexes())
                 .setRequiredCount(quorum.requiredCount())
                 .addAllRanges(TokenRanges.toRanges(ranges))));
-        return coverage;
+        return coverage.build();
     }
 
     /** All replicas together hold whatever the cluster holds, so gaps matter only where one is not saved. */
@@ -123,20 +170,12 @@ final class RingCoverage {
         return level;
     }
 
-    /**
-     * Returns whether a node was saved, and replicated the segment in each placement that can have been in force during
-     * its snapshot. One that lags behind the first placement, or whose snapshot precedes the keyspace, is held to that.
-     */
+    /** Returns whether a node was saved, and replicated the segment in each placement that can have been in force during its snapshot. */
     private boolean isSaved(int nodeIndex, List<List<Integer>> replicaSets) {
         Replica replica = savedReplicas.get(nodeIndex);
-        if (replica == null) {
-            return false;
-        }
-        long lastEpoch =
-                Math.max(replica.snapshotEpoch().value(), placements.get(0).getFirstEpoch());
-        return IntStream.range(0, placements.size())
-                .allMatch(index -> placements.get(index).getFirstEpoch() > lastEpoch
-                        || replicaSets.get(index).contains(nodeIndex));
+        return replica != null
+                && replicaSets.subList(0, replica.placementCount()).stream()
+                        .allMatch(replicas -> replicas.contains(nodeIndex));
     }
 
     /**
@@ -144,9 +183,9 @@ final class RingCoverage {
      * replica, so one that still has it is enough.
      */
     private List<Quorum> listQuorums(
-            ReplicaPlacement placement, Range<Long> segment, List<Integer> replicas, List<Integer> saved) {
+            Placement placement, Range<Long> segment, List<Integer> replicas, List<Integer> saved) {
         List<Quorum> quorums = new ArrayList<>();
-        placement.getReplicationFactorsMap().forEach((datacenter, replicationFactor) -> {
+        placement.replicationFactors().forEach((datacenter, replicationFactor) -> {
             Predicate<Integer> isLocal = node -> datacenter.equals(ALL_DATACENTERS)
                     || datacenter.equals(nodes.get(node).getDatacenter());
             int replicaCount = (int) replicas.stream().filter(isLocal).count();
@@ -167,9 +206,15 @@ final class RingCoverage {
         return quorums;
     }
 
-    private static Replica classifyGaps(SavedReplica replica) {
+    /** A node that lags behind the first placement, or whose snapshot precedes the keyspace, is held to that placement. */
+    private static Replica describeReplica(SavedReplica replica, List<ReplicaPlacement> placements) {
+        long lastEpoch = Math.max(
+                replica.snapshotEpoch().value(),
+                placements.isEmpty() ? 0 : placements.get(0).getFirstEpoch());
         return new Replica(
-                replica.snapshotEpoch(),
+                (int) placements.stream()
+                        .filter(placement -> placement.getFirstEpoch() <= lastEpoch)
+                        .count(),
                 mergeRanges(replica.gaps(), gap -> gap.getCause() != DataGap.Cause.REPAIRED_DATA_MISSING),
                 mergeRanges(replica.gaps(), gap -> true));
     }
