@@ -52,6 +52,7 @@ final class BackupProcedure {
     /** Kept across rounds, so that a fault while a late node is being added cannot cost the status. */
     private Optional<AuditedBackup> finalBackup = Optional.empty();
 
+    private boolean hasValidationFailed;
     private int truncationRetryCount;
     private int restoreRetryCount;
     private int purgeRetryCount;
@@ -142,9 +143,15 @@ final class BackupProcedure {
 
         progress.beginStep("upload");
         CatalogState current = context.awaitResult(catalogState);
+        // Only the root manifest needs the dry run, so it has overlapped the steps since the capture.
+        Optional<CapturedMetadata> validated = proven.isPresent() ? fence.awaitValidation() : Optional.of(metadata);
+        if (validated.isEmpty()) {
+            hasValidationFailed = true;
+            return new Repeated("repeats its barrier, because no node could validate the changed definitions");
+        }
         return collectManifests(new FencedSnapshots(
                 snapshots,
-                metadata,
+                validated.get(),
                 proof,
                 fence.getLastFailure().orElse(""),
                 truncations,
@@ -160,7 +167,7 @@ final class BackupProcedure {
 
     private SchemaFence awaitBarrier(List<NodeSnapshot> snapshots) throws InterruptedException {
         Duration startTime = barrierStartTime.orElse(loop.getTime());
-        SchemaFence fence = SchemaFence.start(context, snapshots);
+        SchemaFence fence = SchemaFence.start(context, snapshots, hasValidationFailed);
         loop.runUntil(() -> fence.getProvenSchema().isPresent()
                 || (loop.hasElapsed(context.waits.getBarrierTimeout(startTime), startTime)
                         && fence.getLastFailure().isPresent()

@@ -28,12 +28,15 @@ final class SchemaFence {
 
     private final Epoch minimumEpoch;
     private final Epoch fillHistoryStart;
+    private final boolean awaitsValidation;
     private CompletableFuture<HedgedCapture.Capture> capture = new CompletableFuture<>();
+    private CompletableFuture<CapturedMetadata> validation = new CompletableFuture<>();
     private Optional<ProvenSchema> provenSchema = Optional.empty();
     private Optional<String> lastFailure = Optional.empty();
     private boolean stopped;
 
-    private SchemaFence(BackupContext context, List<NodeSnapshot> snapshots) {
+    private SchemaFence(BackupContext context, List<NodeSnapshot> snapshots, boolean awaitsValidation) {
+        this.awaitsValidation = awaitsValidation;
         this.context = context;
         this.snapshots = snapshots;
         capturer = context.dependencies.capturer();
@@ -64,14 +67,20 @@ final class SchemaFence {
                 .toList();
     }
 
-    static SchemaFence start(BackupContext context, List<NodeSnapshot> snapshots) {
-        SchemaFence fence = new SchemaFence(context, snapshots);
+    /** With {@code awaitsValidation}, the proof waits for the dry run of the changed definitions, whose failure repeats the capture. */
+    static SchemaFence start(BackupContext context, List<NodeSnapshot> snapshots, boolean awaitsValidation) {
+        SchemaFence fence = new SchemaFence(context, snapshots, awaitsValidation);
         fence.startCapture();
         return fence;
     }
 
     Optional<ProvenSchema> getProvenSchema() {
         return provenSchema;
+    }
+
+    /** Returns the proven metadata with the definitions that a restore could not create, or empty if no node could tell. */
+    Optional<CapturedMetadata> awaitValidation() throws InterruptedException {
+        return context.awaitResult(validation.thenApply(Optional::of).exceptionally(failure -> Optional.empty()));
     }
 
     Optional<String> getLastFailure() {
@@ -129,7 +138,8 @@ final class SchemaFence {
                 .distinct()
                 .limit(MAX_VALIDATOR_COUNT)
                 .toList();
-        return capturer.validateDefinitions(context.loop, validators, captured.metadata())
+        validation = capturer.validateDefinitions(context.loop, validators, captured.metadata());
+        return (awaitsValidation ? validation : CompletableFuture.completedFuture(captured.metadata()))
                 .thenApply(metadata -> new ProvenSchema(barrier.build(), metadata));
     }
 
