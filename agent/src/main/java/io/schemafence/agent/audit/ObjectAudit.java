@@ -3,6 +3,7 @@ package io.schemafence.agent.audit;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NumberedKey;
@@ -20,6 +21,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
@@ -47,7 +50,13 @@ public final class ObjectAudit {
     private final Cache<String, Long> manifestSequences =
             CacheBuilder.newBuilder().maximumSize(MAX_UNAUDITED_MANIFEST_COUNT).build();
 
+    private final Cache<String, CompletableFuture<Void>> earlyChecks =
+            CacheBuilder.newBuilder().maximumSize(MAX_UNAUDITED_MANIFEST_COUNT).build();
+
     private volatile int pageBudget = INITIAL_PAGE_BUDGET;
+
+    /** Whether the last audit listed all objects of its manifest, so that the next needs no early check. */
+    private volatile boolean isListedWhole;
 
     /** {@code executor} must not bound its threads. */
     public ObjectAudit(ObjectStore store, Executor executor) {
@@ -134,6 +143,21 @@ public final class ObjectAudit {
     }
 
     /**
+     * Starts to verify the new objects of the stored manifest {@code manifestKey}, with that manifest as their witness. This
+     * overlaps the write of the root manifest, and leaves {@link #auditManifest} one request.
+     */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Void> startEarlyCheck(String manifestKey, NodeManifest manifest) {
+        CompletableFuture<Void> check = isListedWhole
+                ? CompletableFuture.allOf()
+                : CompletableFuture.runAsync(() -> checkEarly(manifestKey, manifest), executor)
+                        // The audit repeats what has failed.
+                        .exceptionally(failure -> null);
+        earlyChecks.put(manifestKey, check);
+        return check;
+    }
+
+    /**
      * Returns the lost objects among the stored manifest {@code manifestKey} and what it needs. Call it after the write of
      * the root manifest, and check that the root exists: then no rollback before this call has removed any other object.
      */
@@ -142,18 +166,15 @@ public final class ObjectAudit {
         inventory.addReferences(needed);
         boolean isComplete = false;
         while (!isComplete) {
-            inventory.addWitness(
-                    manifestKey,
-                    Objects.requireNonNullElse(
-                            manifestSequences.getIfPresent(manifestKey), ObjectInventory.INITIAL_SEQUENCE));
-            ObjectInventory.Observation observation = inventory.beginObservation();
+            ObjectInventory.Observation observation = observeWithWitness(manifestKey);
             ReferencedObjects unknown = inventory.selectUnknown(needed);
-            ReferencedObjects unverified =
-                    inventory.selectUnverified(needed).subtract(unknown).subtract(inventory.selectLost(needed, true));
+            ReferencedObjects unverified = selectNewObjects(needed).subtract(unknown);
             List<Runnable> checks = List.of(() -> checkWitnesses(observation), () -> {
-                if (!scanner.tryListObjects(needed, pageBudget)) {
+                isListedWhole = scanner.tryListObjects(needed, pageBudget);
+                if (!isListedWhole) {
                     scanner.listObjects(unknown);
-                    scanner.checkNewObjects(unverified);
+                    Optional.ofNullable(earlyChecks.asMap().remove(manifestKey)).ifPresent(CompletableFuture::join);
+                    scanner.checkNewObjects(inventory.selectUnverified(unverified));
                 }
             });
             StoreTasks.runConcurrently(executor, checks, Runnable::run);
@@ -198,6 +219,29 @@ public final class ObjectAudit {
     /** Returns the time from the first listed write of {@code key}'s series to {@code now}, or 0 before a listing. */
     public Duration computeAge(NumberedKey key, Instant now) {
         return inventory.computeAge(key, now);
+    }
+
+    private void checkEarly(String manifestKey, NodeManifest manifest) {
+        ReferencedObjects needed = ReferencedObjects.of(manifest);
+        inventory.addReferences(needed);
+        ObjectInventory.Observation observation = observeWithWitness(manifestKey);
+        ReferencedObjects unverified = selectNewObjects(needed).subtract(inventory.selectUnknown(needed));
+        StoreTasks.runConcurrently(
+                executor,
+                List.<Runnable>of(() -> checkWitnesses(observation), () -> scanner.checkNewObjects(unverified)),
+                Runnable::run);
+    }
+
+    private ObjectInventory.Observation observeWithWitness(String manifestKey) {
+        inventory.addWitness(
+                manifestKey,
+                Objects.requireNonNullElse(
+                        manifestSequences.getIfPresent(manifestKey), ObjectInventory.INITIAL_SEQUENCE));
+        return inventory.beginObservation();
+    }
+
+    private ReferencedObjects selectNewObjects(ReferencedObjects needed) {
+        return inventory.selectUnverified(needed).subtract(inventory.selectLost(needed, true));
     }
 
     /** Cleanup can delete a witness too, which costs a listing. */

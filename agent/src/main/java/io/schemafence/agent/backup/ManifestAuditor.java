@@ -34,9 +34,10 @@ final class ManifestAuditor {
         this.executor = executor;
     }
 
-    /** Saves the audit of {@code manifest} a read. */
+    /** Prepares the audit of {@code manifest}, which has just been stored. */
     void recordManifest(BlobReference reference, NodeManifest manifest) {
         writtenManifests.put(reference, manifest);
+        audit.startEarlyCheck(reference.getKey(), manifest);
     }
 
     /** Makes its requests concurrently, so it takes one round unless an object is lost. */

@@ -62,8 +62,14 @@ class AuditPropertiesTest {
                                 .findUnusable(ReferencedObjects.ofKeys(keys))
                                 .streamKeys()
                                 .toList());
-                        manifests.add(
-                                fixture.writeManifest(keys.subList(random.nextInt(keys.size() / 4 + 1), keys.size())));
+                        AuditFixture.Manifest manifest =
+                                fixture.writeManifest(keys.subList(random.nextInt(keys.size() / 4 + 1), keys.size()));
+                        manifests.add(manifest);
+                        if (random.nextBoolean()) {
+                            fixture.audit
+                                    .startEarlyCheck(manifest.key(), manifest.content())
+                                    .join();
+                        }
                     }
                     default -> {
                         manifests.removeIf(manifest -> hidesLostWitnesses && !store.containsObject(manifest.key()));

@@ -68,6 +68,31 @@ class ObjectAuditTest {
         assertThat(store.headCount).hasValue(5);
     }
 
+    @Test
+    void earlyCheckLeavesTheAuditNoObjectToObserve() {
+        keys.addAll(fixture.writePacks(3));
+        AuditFixture.Manifest manifest = fixture.writeManifest(keys);
+        fixture.audit.startEarlyCheck(manifest.key(), manifest.content());
+
+        assertThat(fixture.auditManifest(manifest)).isEmpty();
+
+        assertThat(store.listingCount).hasValue(0);
+        assertThat(store.headCount).hasValue(3);
+    }
+
+    @Test
+    void rollbackAfterTheEarlyCheckIsFoundThroughTheManifest() {
+        int writeCount = store.countWrites();
+        keys.addAll(fixture.writePacks(3));
+        AuditFixture.Manifest manifest = fixture.writeManifest(keys);
+        fixture.audit.startEarlyCheck(manifest.key(), manifest.content()).join();
+        assertThat(store.headCount).hasValue(3);
+
+        store.rollBack(writeCount);
+
+        assertThat(fixture.auditManifest(manifest)).containsExactly(manifest.key());
+    }
+
     @ParameterizedTest
     @CsvSource({"4, false", "5, true"})
     void oldObjectIsFoundAtOnceIfTheBudgetCoversTheNode(int pageBudget, boolean isFound) {
