@@ -49,9 +49,6 @@ public final class Agent implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
-    /** Longer than the interval between a manager's calls during a restore. */
-    private static final Duration RESTORE_PRIORITY_HOLD = Duration.ofMinutes(1);
-
     private static final Duration MAX_CLEANING_RETRY_DELAY = Duration.ofMinutes(1);
 
     /** Closed in reverse order of creation. */
@@ -154,7 +151,7 @@ public final class Agent implements AutoCloseable {
 
         List<BindableService> services = List.of(
                 backupService,
-                prioritizeCalls(new NodeRestoreService(staging), priority),
+                prioritizeCalls(new NodeRestoreService(staging, priority), priority),
                 new NodeSchemaService(plugin),
                 new NodeCatalogMarkService(settings.stateDirectory().resolve("catalog")),
                 new NodeReplicaFillService(plugin, staging::describeUnfinishedRestores));
@@ -167,7 +164,7 @@ public final class Agent implements AutoCloseable {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                priority.raisePriority(RESTORE_PRIORITY_HOLD);
+                priority.raiseRestorePriority();
                 return next.startCall(call, headers);
             }
         });

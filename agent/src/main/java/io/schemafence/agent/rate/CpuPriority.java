@@ -25,12 +25,23 @@ public final class CpuPriority {
 
     static final Duration STARVATION_HOLD = Duration.ofMinutes(1);
 
+    /** A manager polls a restore every second. */
+    static final Duration YIELD_HOLD = Duration.ofSeconds(5);
+
+    /** While it yields, the agent is starved only by Cassandra's short bursts on all cores. */
+    static final Duration YIELDING_STARVATION_HOLD = Duration.ofSeconds(2);
+
+    /** Longer than the interval between a manager's calls during a restore. */
+    private static final Duration RESTORE_HOLD = Duration.ofMinutes(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(CpuPriority.class);
 
     private final Optional<Path> idleFile;
     private final Path schedstatFile;
     private final Ticker ticker;
     private long normalUntilNanos;
+    private long restoreUntilNanos;
+    private long yieldUntilNanos;
     private long lastRunDelayNanos;
     private boolean isFailing;
 
@@ -44,6 +55,8 @@ public final class CpuPriority {
         this.schedstatFile = schedstatFile;
         this.ticker = ticker;
         normalUntilNanos = ticker.read();
+        restoreUntilNanos = normalUntilNanos;
+        yieldUntilNanos = normalUntilNanos;
     }
 
     /** Sets the normal priority at once, for at least {@code duration}. */
@@ -52,10 +65,24 @@ public final class CpuPriority {
         idleFile.ifPresent(this::applyPriority);
     }
 
+    /** Like {@link #raisePriority}, for a call of a restore. It has no effect during {@link #yieldRestore}. */
+    public synchronized void raiseRestorePriority() {
+        restoreUntilNanos = ticker.read() + RESTORE_HOLD.toNanos();
+        idleFile.ifPresent(this::applyPriority);
+    }
+
+    /**
+     * Leaves a restore only idle time, for {@link #YIELD_HOLD}. At equal priority, staging takes a third of a small node's time from
+     * the one thread that creates tables. See journal/restore-of-many-tables.md.
+     */
+    public synchronized void yieldRestore() {
+        yieldUntilNanos = ticker.read() + YIELD_HOLD.toNanos();
+    }
+
     public synchronized void updatePriority(boolean isUrgent) {
         idleFile.ifPresent(file -> {
             if (isStarved()) {
-                holdNormalPriority(STARVATION_HOLD);
+                holdNormalPriority(getStarvationHold());
             } else if (isUrgent) {
                 holdNormalPriority(UPDATE_INTERVAL);
             }
@@ -80,8 +107,16 @@ public final class CpuPriority {
         LOG.info(
                 "Waited {} ms for a processor, and therefore runs at normal priority for {} s",
                 delay.toMillis(),
-                STARVATION_HOLD.toSeconds());
+                getStarvationHold().toSeconds());
         return true;
+    }
+
+    private Duration getStarvationHold() {
+        return isBefore(yieldUntilNanos) ? YIELDING_STARVATION_HOLD : STARVATION_HOLD;
+    }
+
+    private boolean isBefore(long endNanos) {
+        return ticker.read() - endNanos < 0;
     }
 
     private void holdNormalPriority(Duration duration) {
@@ -93,7 +128,8 @@ public final class CpuPriority {
 
     /** Compares with the file, because systemd resets it at each reload. */
     private void applyPriority(Path file) {
-        String value = ticker.read() - normalUntilNanos < 0 ? "0" : "1";
+        String value =
+                isBefore(normalUntilNanos) || (isBefore(restoreUntilNanos) && !isBefore(yieldUntilNanos)) ? "0" : "1";
         try {
             if (!Files.readString(file).strip().equals(value)) {
                 Files.writeString(file, value, StandardOpenOption.WRITE);

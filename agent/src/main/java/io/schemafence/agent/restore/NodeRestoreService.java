@@ -5,6 +5,7 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.schemafence.agent.backup.CallErrors;
+import io.schemafence.agent.rate.CpuPriority;
 import io.schemafence.protocol.agent.AwaitRestoreRequest;
 import io.schemafence.protocol.agent.CheckPeersRequest;
 import io.schemafence.protocol.agent.CheckPeersResponse;
@@ -30,8 +31,10 @@ import java.util.concurrent.FutureTask;
 /** Serves the data path of restores on this node. restore.proto states the contract of each call. */
 public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBase {
     private final NodeStaging staging;
+    private final CpuPriority priority;
 
-    public NodeRestoreService(NodeStaging staging) {
+    public NodeRestoreService(NodeStaging staging, CpuPriority priority) {
+        this.priority = priority;
         this.staging = staging;
     }
 
@@ -83,6 +86,9 @@ public final class NodeRestoreService extends NodeRestoreGrpc.NodeRestoreImplBas
 
     @Override
     public void awaitRestore(AwaitRestoreRequest request, StreamObserver<NodeRestoreProgress> observer) {
+        if (request.getYieldsProcessor()) {
+            priority.yieldRestore();
+        }
         CallErrors.answerCall(observer, () -> getJob(request.getRestoreId()).awaitMilestone(request));
     }
 

@@ -189,6 +189,11 @@ final class ReduceStage implements Closeable {
     private synchronized void completeBatch(Attempt attempt) {
         pendingBatches.remove(attempt.batch().getBatch().index());
         stager.completeBatch(attempt.batch().getBatch().index());
+        LOG.info(
+                "{}: staged batch {}; {} remain",
+                peers.restoreId(),
+                attempt.batch().getBatch().index(),
+                pendingBatches.size());
         Set<HostId> served =
                 attempt.readers().values().stream().map(Peer::hostId).collect(Collectors.toSet());
         health.forgetFailures(reader -> served.contains(reader) || pendingBatches.isEmpty());

@@ -88,6 +88,11 @@ final class RestoreJob implements Closeable {
                 .setSync(true)
                 .setCounterSalt(request.getCounterSalt().isEmpty() ? restoreId.value() : request.getCounterSalt())
                 .build();
+        LOG.info(
+                "{}: staging {} tables from {}",
+                restoreId,
+                plan.tables().size(),
+                reader.isEmpty() ? "the repository" : request.getBatchesCount() + " batches of the readers");
         if (reader.isEmpty()) {
             shuffle = Optional.empty();
             executeStep(staging, () -> stageFromStore(options));

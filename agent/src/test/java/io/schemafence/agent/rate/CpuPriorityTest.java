@@ -69,6 +69,20 @@ class CpuPriorityTest {
     }
 
     @Test
+    void aRestoreThatYieldsIsIdleUnlessStarvedOrUrgent() throws IOException {
+        priority.raiseRestorePriority();
+        assertThat(updateAfter(Duration.ofSeconds(10), false)).isEqualTo(NORMAL);
+        priority.yieldRestore();
+        priority.raiseRestorePriority();
+        assertThat(idleFile).hasContent(IDLE);
+        assertThat(updateAfter(Duration.ZERO, true)).isEqualTo(NORMAL);
+        setTotalRunDelay(CpuPriority.MAX_RUN_DELAY.plusNanos(1));
+        assertThat(updateAfter(Duration.ofSeconds(1), false)).isEqualTo(NORMAL);
+        assertThat(updateAfter(CpuPriority.YIELDING_STARVATION_HOLD, false)).isEqualTo(IDLE);
+        assertThat(updateAfter(CpuPriority.YIELD_HOLD, false)).isEqualTo(NORMAL);
+    }
+
+    @Test
     void keepsNormalPriorityWithoutSchedulerStatistics() throws IOException {
         Files.delete(schedstatFile);
         assertThat(updateAfter(Duration.ofHours(1), false)).isEqualTo(NORMAL);

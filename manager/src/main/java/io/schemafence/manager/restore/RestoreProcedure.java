@@ -180,6 +180,7 @@ final class RestoreProcedure {
         grants.writeFirstGrants(log.getEntry());
         schema.setRevokesGrantsOnDrop(
                 ResumptionCodec.decodeGrants(log.getEntry()).hasGuard());
+        data.yieldToTableCreation(schema::usesBulkEntries);
         schema.createTables(dropGuard::confirmDrops, data::permitImport);
     }
 

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class DataLoader {
     private final FilledRanges filled;
     private final LoadContext context;
     private Set<HostId> isolatedNodes = Set.of();
+    private BooleanSupplier createsTablesInBulk = () -> false;
     private boolean stopped;
 
     /**
@@ -64,7 +66,13 @@ public final class DataLoader {
                 new RequestBudget(nodes.getLoop()),
                 new LoadReport(),
                 new ShuffleCoordinator(nodes, requests.getPlan()),
-                rateLimit);
+                rateLimit,
+                () -> createsTablesInBulk.getAsBoolean());
+    }
+
+    /** Makes the agents leave the processor to Cassandra while {@code condition} holds and some tables do not exist yet. */
+    public void yieldToTableCreation(BooleanSupplier condition) {
+        createsTablesInBulk = condition;
     }
 
     /** Starts the download. The target keyspaces and tables need not exist. */

@@ -10,6 +10,7 @@ import io.schemafence.protocol.format.TablePlan;
 import io.schemafence.protocol.id.HostId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,6 +19,7 @@ import java.util.function.LongSupplier;
  * @param imports the requests that have permitted imports so far
  * @param skippedTables those whose import will never be permitted
  * @param rateLimit the operator's cap in bytes per second and node, or 0
+ * @param createsTablesInBulk true only if the target has no other user table, and so no clients to whom the agents would yield too
  */
 record LoadContext(
         TargetNodes nodes,
@@ -28,7 +30,8 @@ record LoadContext(
         RequestBudget budget,
         LoadReport report,
         ShuffleCoordinator shuffle,
-        LongSupplier rateLimit) {
+        LongSupplier rateLimit,
+        BooleanSupplier createsTablesInBulk) {
     boolean isEveryImportPermitted() {
         return countPermittedTables() + skippedTables.size() == requests.getTableCount();
     }

@@ -276,6 +276,7 @@ final class NodeLoader {
                 .setMilestone(
                         awaitsImport ? AwaitRestoreRequest.Milestone.IMPORTED : AwaitRestoreRequest.Milestone.STAGED)
                 .setReleasedTableCount(awaitsImport ? context.countPermittedTables() : 0)
+                .setYieldsProcessor(context.createsTablesInBulk().getAsBoolean() && !context.isEveryImportPermitted())
                 .setTimeoutMillis(timeout.toMillis())
                 .setMaxBytesPerSecond(context.rateLimit().getAsLong());
         schedule.filter(current -> current.getVersion() != attempt.sentScheduleVersion

@@ -79,6 +79,10 @@ public final class TargetSchema {
         failedTables = new FailedTables(plan.getTablesList());
     }
 
+    public boolean usesBulkEntries() {
+        return usesBulkEntries;
+    }
+
     /** Returns the tables that later steps skip. */
     public FailedTables getFailedTables() {
         return failedTables;
