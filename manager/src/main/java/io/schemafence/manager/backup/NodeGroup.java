@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import io.schemafence.manager.backup.NodeDriver.Phase;
+import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterView;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -74,6 +75,7 @@ final class NodeGroup {
                                 context.loop, context.waits, !member.getAlive(), previouslyMissing.contains(hostId)),
                         () -> context.createStartRequest(hostId, drivers.size(), !recalled));
                 drivers.put(hostId, driver);
+                slowNodeRule.addNode(driver);
                 added.add(driver);
             }
         }
@@ -134,18 +136,22 @@ final class NodeGroup {
             throws InterruptedException {
         if (!slowNodeRule.awaitStep(
                 driver -> isLeftOut(driver) ? Optional.empty() : endTimes.apply(driver), isSettled)) {
-            String suffix = " " + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
             streamIncluded()
                     .filter(driver -> endTimes.apply(driver).isEmpty())
                     .toList()
-                    .forEach(driver -> slowNodes.put(
-                            driver,
-                            driver.getLiveness()
-                                    .getFailure()
-                                    .orElse("the node was still "
-                                            + (round.isEmpty() || isInRound(driver) ? activity : describePhase(driver))
-                                            + suffix)));
+                    .forEach(driver -> leaveOutNode(
+                            driver, round.isEmpty() || isInRound(driver) ? activity : describePhase(driver)));
         }
+    }
+
+    private void leaveOutNode(NodeDriver driver, String activity) {
+        Cluster cluster = context.dependencies.cluster();
+        String reason = cluster.hasPendingProbe(driver.getMember())
+                ? "the node has not answered since an earlier backup or recovery point"
+                : "the node was still " + activity + " "
+                        + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
+        slowNodes.put(driver, driver.getLiveness().getFailure().orElse(reason));
+        cluster.recordSilence(driver.getMember());
     }
 
     /**

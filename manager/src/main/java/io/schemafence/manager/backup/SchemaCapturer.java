@@ -8,6 +8,7 @@ import io.schemafence.protocol.plugin.CaptureSchemaRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +21,7 @@ public final class SchemaCapturer {
     private final DefinitionValidator validator;
     private final TableCounts counts = new TableCounts();
     private final Set<String> answeredEndpoints = ConcurrentHashMap.newKeySet();
-    private volatile IndexedSchema lastSchema = IndexedSchema.EMPTY;
+    private volatile Optional<CapturedMetadata> lastMetadata = Optional.empty();
 
     SchemaCapturer(AgentClient agents) {
         this.agents = agents;
@@ -50,7 +51,7 @@ public final class SchemaCapturer {
     }
 
     CompletableFuture<CapturedMetadata> captureOnNode(String endpoint, CaptureSchemaRequest request) {
-        IndexedSchema known = lastSchema;
+        IndexedSchema known = getLastSchema();
         return agents.captureSchema(
                         endpoint,
                         request.toBuilder()
@@ -59,12 +60,22 @@ public final class SchemaCapturer {
                 .thenApply(response -> {
                     // A hedged call can have answered meanwhile, with its own instances of the same definitions.
                     IndexedSchema schema = known.applyDifference(response.getSchemaDifference())
-                            .shareInstances(lastSchema);
+                            .shareInstances(getLastSchema());
                     answeredEndpoints.add(endpoint);
-                    lastSchema = schema;
-                    return new CapturedMetadata(
+                    CapturedMetadata metadata = new CapturedMetadata(
                             schema, response.toBuilder().clearSchemaDifference().build(), Map.of(), counts);
+                    lastMetadata = Optional.of(metadata);
+                    return metadata;
                 });
+    }
+
+    /** Returns the result of the last capture, which can be of any age. */
+    Optional<CapturedMetadata> findLastMetadata() {
+        return lastMetadata;
+    }
+
+    private IndexedSchema getLastSchema() {
+        return lastMetadata.map(CapturedMetadata::schema).orElse(IndexedSchema.EMPTY);
     }
 
     /** Returns whether the node has probably converted its schema already. */

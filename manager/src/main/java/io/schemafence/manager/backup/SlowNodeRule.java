@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.coverage.CoverageCheck;
 import io.schemafence.manager.coverage.SavedReplica;
 import io.schemafence.manager.eventloop.EventLoop;
@@ -13,9 +14,11 @@ import io.schemafence.repository.cql.SystemKeyspaces;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -24,7 +27,8 @@ import java.util.stream.Stream;
 /**
  * Ends a step's wait once the nodes that ended it at least {@link WaitPolicy#getSlowNodeTimeout} ago give coverage. It
  * only estimates coverage: the root manifest decides, and the backup recalls the other nodes if that falls short. A step
- * that ends sooner costs nothing here. Runs on the event loop.
+ * that ends sooner costs nothing here. A node that an earlier backup or point has waited for in vain, and that has not
+ * answered since, is not waited for again. Runs on the event loop.
  */
 final class SlowNodeRule {
     private static final int EVALUATIONS_PER_TIMEOUT = 10;
@@ -33,6 +37,11 @@ final class SlowNodeRule {
     private final EventLoop loop;
     private final Collection<NodeDriver> drivers;
     private final Duration timeout;
+    private final Cluster cluster;
+
+    /** The nodes that were silent before this backup, until the rule has once tried to go on without them. */
+    private final Set<NodeDriver> silentNodes = new HashSet<>();
+
     private boolean enabled;
     private boolean capturing;
     private Optional<CapturedMetadata> placement = Optional.empty();
@@ -42,12 +51,20 @@ final class SlowNodeRule {
         this.context = context;
         this.drivers = drivers;
         loop = context.loop;
+        cluster = context.dependencies.cluster();
         timeout = context.waits.getSlowNodeTimeout();
         enabled = context.waits.shortWaits();
     }
 
     void disableRule() {
         enabled = false;
+    }
+
+    /** Call this before the node's first attempt. */
+    void addNode(NodeDriver driver) {
+        if (cluster.isSilent(driver.getMember())) {
+            silentNodes.add(driver);
+        }
     }
 
     void setMetadata(CapturedMetadata metadata) {
@@ -66,9 +83,17 @@ final class SlowNodeRule {
         List<NodeDriver> evaluated = List.of();
         for (Duration delay = timeout.dividedBy(2); enabled; delay = interval) {
             CompletableFuture<Duration> timer = LoopFutures.createTimer(loop, delay);
-            loop.runUntil(() -> timer.isDone() || isSettled.getAsBoolean());
+            loop.runUntil(() -> timer.isDone() || isSettled.getAsBoolean() || awaitsOnlySilentNodes(endTimes));
             if (isSettled.getAsBoolean()) {
                 return true;
+            }
+            if (awaitsOnlySilentNodes(endTimes)) {
+                silentNodes.clear();
+                if (areSufficient(
+                        selectNodes(endTimes, loop.getTime()),
+                        placement.or(context.dependencies.capturer()::findLastMetadata))) {
+                    return false;
+                }
             }
             if (placement.isEmpty()) {
                 capturePlacement(selectNodes(endTimes, loop.getTime()));
@@ -86,10 +111,14 @@ final class SlowNodeRule {
 
     /** Returns whether the backup loses nothing that it promises, nor roles, nor any recent write, with only {@code nodes}. */
     boolean areSufficient(List<NodeDriver> nodes) {
-        if (!enabled || placement.isEmpty() || nodes.isEmpty() || hasWritesBelowQuorum()) {
+        return areSufficient(nodes, placement);
+    }
+
+    private boolean areSufficient(List<NodeDriver> nodes, Optional<CapturedMetadata> metadata) {
+        if (!enabled || metadata.isEmpty() || nodes.isEmpty() || hasWritesBelowQuorum()) {
             return false;
         }
-        PlacementHistory history = placement.get().response().getPlacementHistory();
+        PlacementHistory history = metadata.get().response().getPlacementHistory();
         // A node that omits more tables from a point than most others do cannot stand in for one of them.
         int medianCount = nodes.stream()
                 .mapToInt(NodeDriver::getUnsavedTableCount)
@@ -98,7 +127,7 @@ final class SlowNodeRule {
         Map<HostId, SavedReplica> saved =
                 describeReplicas(nodes.stream().filter(node -> node.getUnsavedTableCount() <= medianCount), history);
         return new CoverageCheck(history)
-                .computeCoverage(placement.get().listKeyspaces(context.parameters.selection()), saved).stream()
+                .computeCoverage(metadata.get().listKeyspaces(context.parameters.selection()), saved).stream()
                         .filter(coverage -> !coverage.getSystem()
                                 || coverage.getKeyspacesList().contains(SystemKeyspaces.AUTH))
                         .noneMatch(coverage -> coverage.getLevel() == CoverageLevel.COVERAGE_LEVEL_INSUFFICIENT);
@@ -112,6 +141,23 @@ final class SlowNodeRule {
                         node.getHostId(),
                         new SavedReplica(new Epoch(state.getEpoch()), SavedReplica.findGaps(state, history)))));
         return replicas;
+    }
+
+    private boolean awaitsOnlySilentNodes(Function<NodeDriver, Optional<Duration>> endTimes) {
+        return !silentNodes.isEmpty()
+                && drivers.stream()
+                        .allMatch(driver -> endTimes.apply(driver).isPresent()
+                                || driver.exceedsPinLimit()
+                                || !driver.getLiveness().isAwaited()
+                                || isStillSilent(driver));
+    }
+
+    /** A node whose probe has failed may have restarted since, so a call of this backup must fail too. */
+    private boolean isStillSilent(NodeDriver driver) {
+        return silentNodes.contains(driver)
+                && cluster.isSilent(driver.getMember())
+                && (cluster.hasPendingProbe(driver.getMember())
+                        || driver.getLiveness().getFailure().isPresent());
     }
 
     /** The last state of a node that is down can be of any age. */

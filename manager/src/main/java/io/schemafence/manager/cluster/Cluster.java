@@ -1,5 +1,6 @@
 package io.schemafence.manager.cluster;
 
+import com.google.common.collect.Maps;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.HedgedCall;
 import io.schemafence.manager.eventloop.TaskQueue;
@@ -12,6 +13,7 @@ import io.schemafence.protocol.plugin.NodeStateRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the cluster's members through the seed agents, and addresses each by its host ID. Thread-safe. */
@@ -28,6 +31,9 @@ public final class Cluster {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration DOWN_NODE_TIMEOUT = Duration.ofSeconds(1);
+    /** Exceeds the interval of recovery points, each of which sends a silent node another probe. */
+    private static final Duration SILENCE_PROBE_TIMEOUT = Duration.ofMinutes(1);
+
     private static final NodeStateRequest MEMBERS_REQUEST =
             NodeStateRequest.newBuilder().setIncludeMembers(true).build();
     private static final NodeStateRequest PROBE_REQUEST =
@@ -37,6 +43,11 @@ public final class Cluster {
     private final List<String> seeds;
     private final AgentClient agents;
     private final AgentEndpoints endpoints;
+    private final SilentAgents silentAgents;
+
+    /** The contact points that another one has overtaken, which are asked last. */
+    private final SilentAgents silentContacts;
+
     private final Supplier<TaskQueue> taskQueues;
     /** The seed that last described the cluster, then the other seeds, then the other members that have been seen alive. */
     private volatile List<String> contactPoints;
@@ -49,6 +60,10 @@ public final class Cluster {
         this.taskQueues = taskQueues;
         contactPoints = this.seeds;
         endpoints = new AgentEndpoints(seeds, agents);
+        Function<String, CompletableFuture<NodeState>> sendProbe =
+                endpoint -> agents.getNodeState(endpoint, PROBE_REQUEST, SILENCE_PROBE_TIMEOUT);
+        silentAgents = new SilentAgents(sendProbe);
+        silentContacts = new SilentAgents(sendProbe);
     }
 
     /** Returns where the agent of the node with broadcast address {@code address} listens. */
@@ -114,13 +129,20 @@ public final class Cluster {
     public NodeState readMembers() throws InterruptedException {
         EventLoop loop = new EventLoop(taskQueues.get());
 
+        Map<Boolean, List<String>> pointsBySilence =
+                contactPoints.stream().collect(Collectors.partitioningBy(silentContacts::hasPendingProbe));
+        Map<String, CompletableFuture<NodeState>> calls = new LinkedHashMap<>();
         CompletableFuture<Map.Entry<String, NodeState>> answer = HedgedCall.start(
                 loop,
-                contactPoints,
+                Stream.of(false, true)
+                        .flatMap(isSilent -> pointsBySilence.getOrDefault(isSilent, List.of()).stream())
+                        .toList(),
                 HEDGE_DELAY,
-                endpoint -> agents.getNodeState(endpoint, MEMBERS_REQUEST, STATE_TIMEOUT)
+                endpoint -> calls.computeIfAbsent(
+                                endpoint, key -> agents.getNodeState(key, MEMBERS_REQUEST, STATE_TIMEOUT))
                         .thenApply(state -> Map.entry(endpoint, checkContact(endpoint, state))));
         loop.runUntil(answer::isDone);
+        Maps.filterValues(calls, call -> !call.isDone()).keySet().forEach(silentContacts::recordSilence);
         try {
             NodeState contact = answer.get().getValue();
             recordContact(contact);
@@ -162,6 +184,21 @@ public final class Cluster {
         return agents.getNodeState(getEndpoint(member), PROBE_REQUEST, timeout);
     }
 
+    /** Notes that a backup or recovery point has waited for {@code member} in vain. */
+    public void recordSilence(ClusterMember member) {
+        silentAgents.recordSilence(getEndpoint(member));
+    }
+
+    /** Returns whether {@code member} has answered neither a probe nor a read of its state since {@link #recordSilence}. */
+    public boolean isSilent(ClusterMember member) {
+        return silentAgents.isSilent(getEndpoint(member));
+    }
+
+    /** Returns whether the probe of {@link #recordSilence} has neither been answered nor failed, as for a paused process. */
+    public boolean hasPendingProbe(ClusterMember member) {
+        return silentAgents.hasPendingProbe(getEndpoint(member));
+    }
+
     /** Returns, without a call, the last state of {@code member} if it has answered at its current address. */
     public Optional<NodeState> findLastState(ClusterMember member) {
         return Optional.ofNullable(lastStates.get(HostId.fromBytes(member.getHostId())))
@@ -189,6 +226,8 @@ public final class Cluster {
                                 .build()
                         : answer;
         lastStates.put(hostId, state);
+        silentAgents.recordAnswer(getEndpoint(member));
+        silentContacts.recordAnswer(getEndpoint(member));
         return state;
     }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one slow node costs a continuous backup. Time is virtual, so the bounds hold on any machine. */
 class SlowNodeTest {
@@ -127,6 +128,41 @@ class SlowNodeTest {
 
         assertRestorableWithout(runBackup(), slowNode);
         assertThat(durationMillis).isLessThan(firstMillis - 300);
+    }
+
+    /** Node 0 is the first seed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void silentNodeThatGossipHasNotMarkedCostsNoWaitFromTheSecondBackupOn(int nodeIndex) throws InterruptedException {
+        runBackup();
+        long healthyMillis = durationMillis;
+        SimulatedNode silentNode = nodes.get(nodeIndex);
+        silentNode.reachable = false;
+        assertRestorableWithout(runBackup(), silentNode);
+        assertThat(durationMillis).isGreaterThan(healthyMillis + 300);
+
+        assertRestorableWithout(runBackup(), silentNode);
+
+        assertThat(durationMillis).isLessThan(healthyMillis + 100);
+    }
+
+    @Test
+    void silentNodeIsAwaitedIfCoverageNeedsIt() throws InterruptedException {
+        slowNode.reachable = false;
+        assertRestorableWithout(runBackup(), slowNode);
+        nodes.get(0).running = false;
+        environment.scheduler.schedule(3_000, () -> slowNode.reachable = true);
+
+        assertRestorableWithout(runBackup(), nodes.get(0));
+    }
+
+    @Test
+    void nodeThatWasLeftOutButAnswersIsAwaitedAgain() throws InterruptedException {
+        slowNode.snapshotMillis = SLOW_MILLIS;
+        assertRestorableWithout(runBackup(), slowNode);
+        slowNode.snapshotMillis = 450;
+
+        assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
     }
 
     @Test
