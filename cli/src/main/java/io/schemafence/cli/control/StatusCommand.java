@@ -11,6 +11,8 @@ import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
@@ -20,6 +22,8 @@ import picocli.CommandLine.Command;
 final class StatusCommand extends Subcommand {
     /** The manager waits for agents and for the store before it answers. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int MAX_SIMILAR_PROBLEM_COUNT = 5;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -145,13 +149,31 @@ final class StatusCommand extends Subcommand {
         return nodes.isEmpty() ? "" : table + "\n";
     }
 
-    private static String renderProblems(JsonNode problems) {
+    static String renderProblems(JsonNode problems) {
         return problems.isEmpty()
                 ? "Nothing needs attention."
-                : problems.valueStream()
-                        .map(problem -> "Problem: " + problem.path("message").asText() + " ["
-                                + problem.path("code").asText() + "]\n Remedy: "
-                                + problem.path("remedy").asText())
+                : problems
+                        .valueStream()
+                        .collect(Collectors.groupingBy(
+                                problem -> List.of(problem.path("code"), problem.path("remedy")),
+                                LinkedHashMap::new,
+                                Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(StatusCommand::renderSimilarProblems)
                         .collect(Collectors.joining("\n"));
+    }
+
+    /** The problems have the same code and remedy, as those of a rack that is down. */
+    private static String renderSimilarProblems(List<JsonNode> problems) {
+        JsonNode first = problems.get(0);
+        String suffix = " [" + first.path("code").asText() + "]\n";
+        int omittedCount = problems.size() - MAX_SIMILAR_PROBLEM_COUNT;
+        return problems.stream()
+                        .limit(MAX_SIMILAR_PROBLEM_COUNT)
+                        .map(problem -> "Problem: " + problem.path("message").asText() + suffix)
+                        .collect(Collectors.joining())
+                + (omittedCount > 0 ? "Problem: " + omittedCount + " more, which --json lists" + suffix : "")
+                + " Remedy: " + first.path("remedy").asText();
     }
 }
