@@ -146,10 +146,11 @@ final class NodeGroup {
 
     private void leaveOutNode(NodeDriver driver, String activity) {
         Cluster cluster = context.dependencies.cluster();
-        String reason = cluster.hasPendingProbe(driver.getMember())
-                ? "the node has not answered since an earlier backup or recovery point"
-                : "the node was still " + activity + " "
-                        + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
+        String cause = cluster.hasPendingProbe(driver.getMember())
+                ? "the node has not answered since an earlier backup or recovery point left it out,"
+                : "the node was still " + activity;
+        String reason =
+                cause + " " + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
         slowNodes.put(driver, driver.getLiveness().getFailure().orElse(reason));
         cluster.recordSilence(driver.getMember());
     }
