@@ -21,6 +21,7 @@ import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.plugin.seal.LogContinuity;
 import io.schemafence.plugin.snapshot.NodeStateReader;
 import io.schemafence.plugin.snapshot.SnapshotHandlers;
+import io.schemafence.plugin.snapshot.TruncationAnswers;
 import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
@@ -125,8 +126,10 @@ public final class Plugin implements AutoCloseable {
         TransactionFinisher transactions = new TransactionFinisher(replica::getLogSummary);
         resources.push(transactions);
         snapshots.register(methods, transactions);
-        NodeStateReader states =
-                new NodeStateReader(fingerprint, machineId, replica::getDiskMarks, replica::readReport);
+        TruncationAnswers truncationAnswers = new TruncationAnswers();
+        resources.push(truncationAnswers);
+        NodeStateReader states = new NodeStateReader(
+                fingerprint, machineId, replica::getDiskMarks, replica::readReport, truncationAnswers);
         methods.register(
                 PluginMethods.GET_NODE_STATE,
                 request -> request.getProbe()

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * @param firstRound whether no round precedes the states that the methods receive
  */
 record RunningTruncations(Set<TruncationRequest> requests, boolean firstRound) {
-    /** While a coordinator cannot be asked, records further apart than this are awaited until the statement times out. */
+    /** While a coordinator cannot be asked, records further apart than this are awaited until the statement times out, unless they name one statement. */
     private static final long MAX_UNCONFIRMED_SPREAD_MILLIS = 1000;
 
     static RunningTruncations findStatements(List<NodeStates> nodes) {
@@ -36,9 +36,12 @@ record RunningTruncations(Set<TruncationRequest> requests, boolean firstRound) {
         if (firstRound || !requests.isEmpty()) {
             return TruncationCheck.findRecentTruncations(nodes);
         }
-        return hasUnobservedCoordinator(nodes)
+        Set<TableId> distantTables = hasUnobservedCoordinator(nodes)
                 ? TruncationCheck.findPendingTruncations(nodes, MAX_UNCONFIRMED_SPREAD_MILLIS)
                 : TruncationCheck.findPendingTruncations(nodes);
+        return distantTables.isEmpty()
+                ? distantTables
+                : Sets.difference(distantTables, TruncationCheck.findFinishedTruncations(nodes));
     }
 
     /** Returns whether only its timeout can show that a pending statement has ended, because its coordinator may not be among {@code nodes}. */

@@ -95,6 +95,28 @@ final class TruncationCheck {
                 .toList();
     }
 
+    /** Returns the tables whose current records one statement has caused on all of {@code nodes}. */
+    static Set<TableId> findFinishedTruncations(List<NodeStates> nodes) {
+        return nodes.stream()
+                .map(node -> findCauses(node.after()))
+                .reduce((common, next) -> Sets.intersection(common, next).immutableCopy())
+                .orElse(Set.of())
+                .stream()
+                .map(cause -> TableId.fromBytes(cause.getKey()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns pairs of a table's ID and the statement of its current record. */
+    private static Set<Map.Entry<ByteString, String>> findCauses(NodeState state) {
+        Set<Map.Entry<ByteString, Long>> records = state.getTruncationsList().stream()
+                .map(truncation -> Map.entry(truncation.getTableId(), truncation.getTruncatedAtMillis()))
+                .collect(Collectors.toSet());
+        return state.getCoordinatedTruncations().getAnsweredList().stream()
+                .filter(answer -> records.contains(Map.entry(answer.getTableId(), answer.getTruncatedAtMillis())))
+                .map(answer -> Map.entry(answer.getTableId(), answer.getStatement()))
+                .collect(Collectors.toSet());
+    }
+
     private static long computeAgeMillis(NodeState state, TruncationRecord truncation) {
         return Math.abs(state.getClockMillis() - truncation.getTruncatedAtMillis());
     }

@@ -8,9 +8,12 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.NodeState;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunningTruncationsTest {
     private static final TableId TABLE = new TableId(new UUID(0, 1));
@@ -58,6 +61,26 @@ class RunningTruncationsTest {
         assertThat(readTwoRounds().findPendingTables(getStates())).containsExactly(TABLE);
         replica.clearCoordinatedTruncations();
         assertThat(readTwoRounds().findPendingTables(getStates())).containsExactly(TABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/1, 23000, false", "a/2, 23000, true", "b/1, 23000, true", "a/1, 24000, true"})
+    void distantRecordsOfOneStatementNeedNoCoordinator(String statement, long answeredAgeMillis, boolean isPending) {
+        replica.getCoordinatedTruncationsBuilder().setLiveNodeCount(3);
+        addRecord(coordinator, 20_000);
+        addAnswer(coordinator, 20_000, "a/1");
+        addRecord(replica, 23_000);
+        addAnswer(replica, answeredAgeMillis, statement);
+
+        assertThat(readTwoRounds().findPendingTables(getStates())).isEqualTo(isPending ? Set.of(TABLE) : Set.of());
+    }
+
+    private static void addAnswer(NodeState.Builder state, long ageMillis, String statement) {
+        state.getCoordinatedTruncationsBuilder()
+                .addAnsweredBuilder()
+                .setTableId(TABLE.toBytes())
+                .setTruncatedAtMillis(-ageMillis)
+                .setStatement(statement);
     }
 
     private RunningTruncations readTwoRounds() {

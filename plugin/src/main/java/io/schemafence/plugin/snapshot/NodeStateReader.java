@@ -39,12 +39,15 @@ public final class NodeStateReader {
     private final Supplier<List<DiskMark>> diskMarks;
 
     private final Supplier<DataGapReport> dataGaps;
+    private final TruncationAnswers truncationAnswers;
 
     public NodeStateReader(
             ByteString fingerprint,
             String machineId,
             Supplier<List<DiskMark>> diskMarks,
-            Supplier<DataGapReport> dataGaps) {
+            Supplier<DataGapReport> dataGaps,
+            TruncationAnswers truncationAnswers) {
+        this.truncationAnswers = truncationAnswers;
         this.dataGaps = dataGaps;
         this.fingerprint = fingerprint;
         this.machineId = machineId;
@@ -75,7 +78,8 @@ public final class NodeStateReader {
         ClusterMetadata metadata = ClusterMetadata.current();
         ClusterMember self =
                 ClusterMembers.describeMember(metadata, metadata.myNodeId()).build();
-        CoordinatedTruncations.Builder coordinated = TruncationRequests.readRequests(metadata);
+        CoordinatedTruncations.Builder coordinated =
+                TruncationRequests.readRequests(metadata).addAllAnswered(truncationAnswers.listAnswers());
         List<TruncationRecord> truncations = TruncationRecords.readRecords(metadata);
         Hasher digest = Hashing.sha256().newHasher();
         truncations.forEach(truncation -> digest.putBytes(truncation.toByteArray()));

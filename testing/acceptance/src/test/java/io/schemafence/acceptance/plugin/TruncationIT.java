@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.MoreCollectors;
+import com.google.protobuf.ByteString;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.AnsweredTruncation;
+import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
@@ -51,6 +56,18 @@ class TruncationIT {
         TimeUnit.NANOSECONDS.sleep(2 * (System.nanoTime() - startNanos));
 
         assertThat(backUpAndRestore("twice", stalled)).isEmpty();
+    }
+
+    @Test
+    void nodesNameTheSameStatementAsTheCauseOfTheirRecords() {
+        cluster.executeDdl(RestoredKeys.describeKeyspace("named", 1), "CREATE TABLE named.items (id int PRIMARY KEY)");
+        cluster.executeCql("TRUNCATE named.items");
+        String first = readNewestStatement(1);
+        assertThat(readNewestStatement(2)).isEqualTo(first);
+
+        cluster.executeCql("TRUNCATE named.items");
+
+        assertThat(readNewestStatement(1)).isNotEqualTo(first).isEqualTo(readNewestStatement(2));
     }
 
     @Test
@@ -182,6 +199,22 @@ class TruncationIT {
                         .toList());
         assertThat(RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, "flushing") + ".items"))
                 .hasSize(ROW_COUNT);
+    }
+
+    private static String readNewestStatement(int nodeNumber) {
+        NodeState state = new PluginProbe(cluster.getNode(nodeNumber)).awaitReady();
+        ByteString tableId = new TableId(
+                        cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = 'named'")
+                                .one()
+                                .getUuid(0))
+                .toBytes();
+        AnsweredTruncation answer = state.getCoordinatedTruncations().getAnsweredList().stream()
+                .filter(candidate -> candidate.getTableId().equals(tableId))
+                .collect(MoreCollectors.onlyElement());
+        assertThat(state.getTruncationsList())
+                .anyMatch(truncation -> truncation.getTableId().equals(tableId)
+                        && truncation.getTruncatedAtMillis() == answer.getTruncatedAtMillis());
+        return answer.getStatement();
     }
 
     private static void insertRows(String table, int firstKey) {
