@@ -413,6 +413,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Cluster tests raced with recovery points and slow nodes](races-with-points-in-repository-tests.md)
 - [Three failures that were seen once](rare-restore-and-paxos-failures.md)
 - [Four more races in cluster tests](remaining-races-in-tests.md)
+- [A test acted before the restore had finished its step](test-outran-the-restore.md)
 - [The systemd units have never run under systemd (open)](systemd-units-never-ran.md)
 - [`RecoveryIT` sometimes forgot the wrong retention policy](test-forgot-the-wrong-policy.md)
 - [Three cluster tests failed on an overloaded machine](tests-fail-under-overload.md)

@@ -56,6 +56,22 @@ class ClusterControlsIT {
     }
 
     @Test
+    void fixtureEndsTheFaultsOfAPausedNodeThatLags() {
+        cluster.getNode(2).blockLogReplication();
+        cluster.executeOnNode(1, ConsistencyLevel.ONE, "ALTER TABLE shop.orders ADD missed text");
+        cluster.getNode(2).pause();
+        Polling.waitUntil("node 2 is paused", cluster.getNode(2)::isPaused);
+        cluster.getNode(1).kill();
+
+        FIXTURE.endFaults();
+
+        assertThat(cluster.executeOnNode(
+                                2, ConsistencyLevel.ALL, "INSERT INTO shop.orders (id, missed) VALUES (-1, 'a')")
+                        .wasApplied())
+                .isTrue();
+    }
+
+    @Test
     void blockedLogReplicationKeepsNodeAtItsEpoch() {
         long initialEpoch = cluster.getNode(2).getEpoch();
         cluster.getNode(2).blockLogReplication();

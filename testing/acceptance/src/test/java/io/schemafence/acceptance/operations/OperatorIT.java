@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.cli.InProcessCli;
 import io.schemafence.cli.config.Configuration;
 import io.schemafence.protocol.id.BackupId;
@@ -220,6 +221,7 @@ class OperatorIT {
         byte[] content = new byte[4 << 20];
         new Random(1).nextBytes(content);
         cluster.runJson("rate-limit", "1B/s");
+        ContinuousBackups.configureAgents(cluster);
         cluster.executeCql("INSERT INTO shop.images (id, content) VALUES (1, ?)", ByteBuffer.wrap(content));
         cluster.getNode(1).flushTables("shop");
         String id = cluster.runJson("backup", "--detach").path("id").asText();

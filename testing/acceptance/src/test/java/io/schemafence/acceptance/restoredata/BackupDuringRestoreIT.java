@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.process.Polling;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,6 +43,7 @@ class BackupDuringRestoreIT {
                 TableRows.createKeyspace("bulk", 2),
                 "CREATE TABLE bulk.items (k int PRIMARY KEY, v blob)");
         cluster.runJson("rate-limit", "500KB/s");
+        ContinuousBackups.configureAgents(cluster);
         TableRows.insertBlobs(cluster, "bulk.items", 1, 1500, 100_000);
         String backupId = cluster.runJson("backup", "--detach", "--exclude", "*.copy")
                 .get("id")

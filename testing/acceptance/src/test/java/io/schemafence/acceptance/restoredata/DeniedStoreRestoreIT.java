@@ -55,7 +55,7 @@ class DeniedStoreRestoreIT {
         TableRows.insertBlobs(cluster, "shop.orders", 0, 600, 100_000);
         cluster.renewBases("shop.orders");
         String restoreId = Restores.startRestore(
-                cluster, Restores.backUpKeyspace(cluster, "shop"), "--rename", "shop=copy", "--rate-limit", "6MiB/s");
+                cluster, Restores.backUpKeyspace(cluster, "shop"), "--rename", "shop=copy", "--rate-limit", "3MiB/s");
         Restores.awaitRestore(
                 cluster,
                 restoreId,

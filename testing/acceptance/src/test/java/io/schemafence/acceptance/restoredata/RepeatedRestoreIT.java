@@ -174,7 +174,7 @@ class RepeatedRestoreIT {
     @Test
     void progressHasARateAndEndsAtItsTotalsUnderTheRestoresOwnRateLimit() {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        String restoreId = Restores.startRestore(target, createArguments("capped", "--rate-limit", "8MiB/s"));
+        String restoreId = Restores.startRestore(target, createArguments("capped", "--rate-limit", "4MiB/s"));
         JsonNode running = Restores.awaitRestore(
                 target,
                 restoreId,
@@ -194,7 +194,7 @@ class RepeatedRestoreIT {
                 .isEqualTo(ended.get("total_bytes").asLong())
                 .isEqualTo(ended.get("staged_bytes").asLong());
         // One node reads at least half of the 108 MB.
-        assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(6));
+        assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(12));
         assertRows("capped");
     }
 

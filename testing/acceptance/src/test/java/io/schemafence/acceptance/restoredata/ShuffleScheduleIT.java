@@ -129,7 +129,7 @@ class ShuffleScheduleIT {
     @Test
     void restoreOutlastsTheDeathOfItsManagerAndOfAReaderAtOnce() {
         String restoreId = Restores.startRestore(
-                target, backupId, "--rename", "shop=resumed", "--replication", "east=2", "--rate-limit", "10MiB/s");
+                target, backupId, "--rename", "shop=resumed", "--replication", "east=2", "--rate-limit", "4MiB/s");
         JsonNode running = Restores.awaitRestore(
                 target,
                 restoreId,
