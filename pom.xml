@@ -41,8 +41,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <schemafence.home>${maven.multiModuleProjectDirectory}/target/runtime</schemafence.home>
     <excluded.test.tags>external</excluded.test.tags>
-    <unit.fork.count>0.13C</unit.fork.count>
+    <unit.fork.count>0.2C</unit.fork.count>
     <unit.jvm.flags />
+    <class.archives.skip>false</class.archives.skip>
     <acceptance.fork.count>0.5C</acceptance.fork.count>
     <error.prone.argument>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF</error.prone.argument>
     <awaitility.version>4.4.0</awaitility.version>
@@ -269,7 +270,7 @@
       </plugins>
     </pluginManagement>
     <plugins>
-      <!-- The jars of another version would stay on the class path. -->
+      <!-- The jars of another version would stay on the class path, and an archive is valid only for the jars of its build. -->
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>
         <version>3.5.0</version>
@@ -287,6 +288,7 @@
                   <directory>${schemafence.home}</directory>
                   <includes>
                     <include>*/schemafence-*-*.*.*.jar</include>
+                    <include>test-archives/*</include>
                   </includes>
                   <excludes>
                     <exclude>*/*-${project.version}.jar</exclude>
@@ -371,6 +373,8 @@
       </activation>
       <properties>
         <skipTests>true</skipTests>
+        <!-- They save about a quarter of each start, but cost half a minute in each build (journal/build-time.md). -->
+        <class.archives.skip>true</class.archives.skip>
       </properties>
       <build>
         <!-- The linters run in the compiler, which would skip the classes that a quick build has compiled. -->

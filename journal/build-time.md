@@ -40,3 +40,31 @@ Two long classes were listed with old times and started late, which left the las
 A second run failed in the set-up of `ContinuousRestoreIT`, which found no log records of its main table. The test dropped a column and added it again, which ends a table's base,
 so its changes were in a new base and not in the log. Its check had passed because a run of 30 s reached from before that base to the cut. With runs of a few seconds, it need not.
 The test now adds that column again before the first base, and drops and adds others during the log.
+
+## Class data archives for the tests
+
+`.ci/run` took 31:26 and 655 CPU minutes, so 20:30 is the limit on 32 cores. A sample of 150 s over five classes of cluster tests gave these shares of CPU time:
+
+| Nodes | Commands | Agents | Managers | Workers | Test JVMs |
+| --- | --- | --- | --- | --- | --- |
+| 36% | 24% | 19% | 10% | 5% | 4% |
+
+Most of these processes live for seconds, so loading classes is a large part. A full build now runs one backup and restore, records the classes of each process, and creates one archive
+for Cassandra's class path and one for ours. CPU seconds, on a loaded machine:
+
+| | Without | With the archive |
+| --- | --- | --- |
+| A node's start (two runs without, one with) | 8.2, 8.7 | 6.3 |
+| `status` (mean of 5; an archive without a real cluster's classes) | 0.91 | 0.69 |
+| `list` (the same) | 1.03 | 0.68 |
+
+Quick builds skip the training, which every changed jar would repeat. `-Dclass.archives.skip=false` turns it on.
+
+| Option | Why not |
+| --- | --- |
+| Commands in the test's JVM | It would save most of the 24%. But a polled command would see each state about seven times sooner, and [such a test has failed CI](test-outran-the-restore.md) |
+| Higher compile thresholds | The compiler's time fell and the interpreter's rose: 6.7 s against 6.3 for a node |
+| Linters and unit tests beside the cluster tests | It adds 70 CPU minutes to the most loaded part of the run, and needs a second checkout |
+| More forks of cluster tests | The load average already peaks above 100 |
+
+Unit tests have 6 forks instead of 4 on 32 cores, since the machine is mostly idle while the simulations of `manager` run.

@@ -94,6 +94,26 @@
               <commandlineArgs>src/test/durations.csv .surefire-durations</commandlineArgs>
             </configuration>
           </execution>
+          <execution>
+            <id>class-archives</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <skip>${class.archives.skip}</skip>
+              <executable>${java.home}/bin/java</executable>
+              <arguments>
+                <argument>-Dschemafence.home=${schemafence.home}</argument>
+                <argument>-cp</argument>
+                <argument>${schemafence.home}/lib/*</argument>
+                <argument>io.schemafence.testkit.cluster.ArchiveTraining</argument>
+              </arguments>
+              <environmentVariables>
+                <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              </environmentVariables>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -1,6 +1,7 @@
 package io.schemafence.testkit.cluster;
 
 import com.google.common.net.HostAndPort;
+import io.schemafence.testkit.process.ClassArchive;
 import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.LogbackFile;
 import java.io.File;
@@ -40,7 +41,7 @@ final class CassandraCommand {
     }
 
     List<String> buildDaemonCommand(Path pluginSocket) throws IOException {
-        List<String> flags = new ArrayList<>(settings.profile().getFlags());
+        List<String> flags = new ArrayList<>(ClassArchive.CASSANDRA.getFlags(settings.profile()));
         flags.addAll(List.of(
                 "-ea",
                 "-da:net.openhft...",
@@ -72,9 +73,7 @@ final class CassandraCommand {
     List<String> buildCommand(List<String> jvmFlags, String mainClass, List<String> arguments) {
         List<String> classpath = new ArrayList<>(settings.extraClasspath());
         classpath.addAll(List.of(
-                directory.resolve("conf").toString(),
-                installation.getClasspath("cassandra"),
-                installation.getClasspath("testnode")));
+                ClassArchive.CASSANDRA.getClasspath(), directory.resolve("conf").toString()));
         List<String> command = new ArrayList<>(List.of(Installation.getJavaExecutable()));
         command.addAll(defaults.moduleFlags());
         command.add("-Dcassandra.storagedir=" + directory.resolve("storage"));

@@ -2,6 +2,7 @@ package io.schemafence.testkit.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.schemafence.testkit.process.ClassArchive;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.JvmProfile;
 import io.schemafence.testkit.process.ManagedProcess;
@@ -111,7 +112,7 @@ public final class CassandraNode extends ManagedProcess {
     /** Runs one of Cassandra's main classes with this node's configuration, in a new JVM. */
     public CommandResult runTool(String mainClass, String... arguments) {
         return CommandResult.runCommand(
-                command.buildCommand(JvmProfile.LIGHT.getFlags(), mainClass, List.of(arguments)),
+                command.buildCommand(ClassArchive.CASSANDRA.getFlags(JvmProfile.LIGHT), mainClass, List.of(arguments)),
                 Map.of(),
                 Polling.TIMEOUT);
     }

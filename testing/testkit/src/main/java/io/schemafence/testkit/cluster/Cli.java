@@ -1,6 +1,7 @@
 package io.schemafence.testkit.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.schemafence.testkit.process.ClassArchive;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.JvmProfile;
@@ -48,7 +49,7 @@ public record Cli(ConfigFile configFile, Map<String, String> environment, JvmPro
         }
         return Installation.getCurrent()
                 .buildCliCommand(
-                        Stream.concat(profile.getFlags().stream(), jvmFlags.stream())
+                        Stream.concat(ClassArchive.SCHEMAFENCE.getFlags(profile).stream(), jvmFlags.stream())
                                 .toList(),
                         allArguments);
     }
