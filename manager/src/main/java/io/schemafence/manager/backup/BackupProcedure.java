@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Sets;
 import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
@@ -127,9 +128,9 @@ final class BackupProcedure {
         if (context.mayMissEndOfRestore(metadata, snapshots) && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
             return repeatSnapshots("a restore may have ended since");
         }
-        Set<TableId> purgedTables = purges.findAffectedTables(truncations.lastStates());
+        Set<TableId> purgedTables = Sets.union(purges.findAffectedTables(truncations.lastStates()), purges.findMovedTables(metadata.response().getPlacementHistory()));
         if (nodes.repeatPurgedSnapshots(purgedTables)) {
-            String reason = "purged tombstones in the bases of tables " + purgedTables + " could hide writes";
+            String reason = "purged tombstones or rows in the bases of tables " + purgedTables + " could change a restore";
             if (purgeRetryCount++ == MAX_PURGE_RETRY_COUNT) {
                 throw new BackupFailedException(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + reason);
             }

@@ -2,7 +2,9 @@ package io.schemafence.manager.backup;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.NodeState;
@@ -52,6 +54,15 @@ final class PurgeCheck {
         return affectedIds;
     }
 
+    /** Returns the tables of which a base has rows that a cleanup has removed, in ranges that a restore may take for its node's. */
+    Set<TableId> findMovedTables(PlacementHistory history) {
+        return Maps.filterValues(
+                        purgesByTable,
+                        purge -> purge.hasForeignRowsEpoch()
+                                && (!history.getComplete() || purge.getForeignRowsEpoch() < history.getLastMovementEpoch()))
+                .keySet();
+    }
+
     static TablePurge addAge(TablePurge purge, Duration elapsed) {
         return purge.toBuilder()
                 .setMaxAgeMillis(purge.getMaxAgeMillis() + elapsed.toMillis())
@@ -59,7 +70,11 @@ final class PurgeCheck {
     }
 
     private static TablePurge mergePurges(TablePurge first, TablePurge second) {
-        return first.toBuilder()
+        TablePurge older = second.hasForeignRowsEpoch()
+                        && (!first.hasForeignRowsEpoch() || second.getForeignRowsEpoch() < first.getForeignRowsEpoch())
+                ? second
+                : first;
+        return older.toBuilder()
                 .setMaxTimestamp(Math.max(first.getMaxTimestamp(), second.getMaxTimestamp()))
                 .setMaxAgeMillis(Math.max(first.getMaxAgeMillis(), second.getMaxAgeMillis()))
                 .build();

@@ -248,6 +248,19 @@ class SlowNodeTest {
     }
 
     @Test
+    void baseThatOutlivedACleanupIsDiscardedOnlyIfTheRingChangesAfterItsCut() throws InterruptedException {
+        nodes.get(0).hasPurgedTombstone = true;
+        nodes.get(0).hasCleanup = true;
+        assertThat(runBackup().isRestorable()).isTrue();
+        assertThat(nodes.get(0).hasPurgedTombstone).isTrue();
+
+        nodes.subList(1, 5).forEach(node -> node.snapshotMillis = 3_000);
+        environment.scheduler.schedule(2_000, environment.cluster::changeReplication);
+        runBackup();
+        assertThat(nodes.get(0).hasPurgedTombstone).isFalse();
+    }
+
+    @Test
     void oldWriteOnARecalledNodeDiscardsThePurgedBase() throws InterruptedException {
         nodes.get(2).hasPurgedTombstone = true;
         slowNode.hasOldWrite = true;

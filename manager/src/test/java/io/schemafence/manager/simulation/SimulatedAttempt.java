@@ -115,6 +115,10 @@ final class SimulatedAttempt {
         boolean isLimited = node.exceedsPinLimit && request.hasMaxPinBytes();
         ByteString tableId = new TableId(new UUID(1, 0)).toBytes();
         node.hasPurgedTombstone &= !request.getInvalidBaseTableIdsList().contains(tableId);
+        TablePurge.Builder purge = TablePurge.newBuilder().setTableId(tableId);
+        if (node.hasCleanup) {
+            purge.setForeignRowsEpoch(node.epoch);
+        }
         manifest.setSnapshotEpoch(node.epoch);
         environment.checker.recordSnapshot(request.getAttemptId());
         snapshot.complete(StartAttemptResponse.newBuilder()
@@ -124,9 +128,7 @@ final class SimulatedAttempt {
                 .addAllUnsavedTableIds(isLimited ? List.of(tableId) : List.of())
                 .addAllPurges(
                         node.hasPurgedTombstone
-                                ? List.of(TablePurge.newBuilder()
-                                        .setTableId(tableId)
-                                        .build())
+                                ? List.of(purge.build())
                                 : List.of())
                 .build());
         if (isLimited) {

@@ -231,7 +231,8 @@ public final class SimulatedCluster {
     PlacementHistory getPlacementHistory(long firstEpoch, long lastEpoch) {
         PlacementHistory.Builder history = PlacementHistory.newBuilder()
                 .setComplete(true)
-                .setUnchangedSinceEpoch(findLastPlacementChange(firstEpoch));
+                .setUnchangedSinceEpoch(findLastPlacementChange(firstEpoch))
+                .setLastMovementEpoch(findLastPlacementChange(lastEpoch));
         nodes.forEach(
                 node -> history.addNodesBuilder().setHostId(node.getHostId().toBytes()));
         for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {

@@ -48,6 +48,8 @@ public final class SimulatedNode {
     public boolean hasWritesBelowQuorum;
     /** If true, the base of the first table has a purged tombstone. An attempt that discards that base clears this. */
     public boolean hasPurgedTombstone;
+    /** If true, a cleanup has removed that tombstone together with rows. */
+    public boolean hasCleanup;
     /** If true, the node has a write that any purged tombstone could hide. */
     public boolean hasOldWrite;
 

@@ -39,6 +39,9 @@ public final class BaseRules {
             OperationType.MAJOR_COMPACTION,
             OperationType.TOMBSTONE_COMPACTION,
             OperationType.ANTICOMPACTION,
+            OperationType.UPGRADE_SSTABLES,
+            OperationType.RELOCATE,
+            OperationType.GARBAGE_COLLECT,
             OperationType.INDEX_SUMMARY);
 
     private BaseRules() {}
@@ -91,11 +94,17 @@ public final class BaseRules {
     /** Returns whether {@code notification} reports a change of the table's rows that neither the log nor an added SSTable describes. */
     static boolean invalidatesBase(INotification notification) {
         if (notification instanceof SSTableListChangedNotification changed) {
-            return !NEUTRAL_OPERATIONS.contains(changed.compactionType);
+            return !NEUTRAL_OPERATIONS.contains(changed.compactionType) && !isCleanup(notification);
         }
         return notification instanceof TruncationNotification
                 || notification instanceof MemtableRenewedNotification
                 || notification instanceof InitialSSTableAddedNotification;
+    }
+
+    /** Returns whether {@code notification} reports the removal of rows in other nodes' ranges. */
+    static boolean isCleanup(INotification notification) {
+        return notification instanceof SSTableListChangedNotification changed
+                && changed.compactionType == OperationType.CLEANUP;
     }
 
     /**

@@ -3,6 +3,8 @@ package io.schemafence.plugin.base;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.SealedTable;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
@@ -13,6 +15,8 @@ final class Generation {
     private volatile boolean mayHaveUnloggedStream;
     private volatile boolean hasViews;
     private volatile boolean hasViewStream;
+    private volatile OptionalLong cleanupNanos = OptionalLong.empty();
+    private volatile long cleanupMillis;
     private volatile boolean ended;
 
     private Generation(boolean mayHaveUnloggedStream) {
@@ -30,20 +34,43 @@ final class Generation {
     }
 
     static Generation resumeGeneration(SealedTable sealed) {
-        return new Generation(sealed.getGeneration(), false);
+        Generation generation = new Generation(sealed.getGeneration(), false);
+        if (sealed.hasCleanupMillis()) {
+            long ageMillis = Math.max(0, System.currentTimeMillis() - sealed.getCleanupMillis());
+            generation.cleanupNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            generation.cleanupMillis = sealed.getCleanupMillis();
+        }
+        return generation;
     }
 
     /** Returns empty if the generation can have no base yet. Only the bases that have every addition stay valid. */
     Optional<SealedTable.Builder> sealGeneration() {
-        return mayHaveUnloggedStream
-                ? Optional.empty()
-                : Optional.of(SealedTable.newBuilder().setGeneration(randomValue + additions.getCount()));
+        SealedTable.Builder sealed = SealedTable.newBuilder().setGeneration(randomValue + additions.getCount());
+        if (hasCleanup()) {
+            sealed.setCleanupMillis(cleanupMillis);
+        }
+        return mayHaveUnloggedStream ? Optional.empty() : Optional.of(sealed);
     }
 
     Generation createNext() {
         Generation next = new Generation(mayHaveUnloggedStream);
         next.hasViewStream = hasViewStream;
         return next;
+    }
+
+    void recordCleanup() {
+        cleanupMillis = System.currentTimeMillis();
+        cleanupNanos = OptionalLong.of(System.nanoTime());
+    }
+
+    boolean hasCleanup() {
+        return cleanupNanos.isPresent();
+    }
+
+    /** {@code startNanos} is a value of {@link System#nanoTime}. */
+    boolean hasCleanupSince(long startNanos) {
+        OptionalLong nanos = cleanupNanos;
+        return nanos.isPresent() && nanos.getAsLong() - startNanos >= 0;
     }
 
     void recordViews() {

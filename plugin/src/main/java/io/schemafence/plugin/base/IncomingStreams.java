@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import org.apache.cassandra.db.streaming.CassandraStreamReceiver;
 import org.apache.cassandra.schema.TableId;
 import org.apache.cassandra.streaming.StreamEvent;
 import org.apache.cassandra.streaming.StreamEventHandler;
@@ -25,6 +26,15 @@ import org.apache.cassandra.utils.FBUtilities;
 final class IncomingStreams implements StreamManager.StreamListener, AutoCloseable {
     private static final Field RECEIVERS = FBUtilities.getProtectedField(StreamSession.class, "receivers");
     private static final Field DONE = FBUtilities.getProtectedField(StreamReceiveTask.class, "done");
+
+    /** These copy rows that another replica of the table has. A bulk load, or an unknown operation, can have any. */
+    private static final Set<StreamOperation> REPLICA_OPERATIONS = Set.of(
+            StreamOperation.REPAIR,
+            StreamOperation.BOOTSTRAP,
+            StreamOperation.DECOMMISSION,
+            StreamOperation.RELOCATION,
+            StreamOperation.RESTORE_REPLICA_COUNT,
+            StreamOperation.REBUILD);
 
     private final Set<StreamSession> sessions = ConcurrentHashMap.newKeySet();
     private final BiConsumer<StreamOperation, Set<TableId>> listener;
@@ -82,6 +92,20 @@ final class IncomingStreams implements StreamManager.StreamListener, AutoCloseab
     boolean isReceiving(TableId tableId) {
         return mayHaveUnknownTask
                 || sessions.stream().anyMatch(session -> readTasks(session).containsKey(tableId));
+    }
+
+    /** Returns whether the current thread adds SSTables that another replica has streamed. Their notification names no source. */
+    boolean isAddingFromReplica(TableId tableId) {
+        List<StreamOperation> operations = sessions.stream()
+                .filter(session -> readTasks(session).containsKey(tableId))
+                .map(StreamSession::streamOperation)
+                .toList();
+        return !mayHaveUnknownTask
+                && !operations.isEmpty()
+                && REPLICA_OPERATIONS.containsAll(operations)
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(
+                                frame -> frame.getClassName().equals(CassandraStreamReceiver.class.getName())));
     }
 
     /** Must be called regularly, because a failed session counts until then. */

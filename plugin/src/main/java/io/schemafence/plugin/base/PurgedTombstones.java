@@ -28,7 +28,7 @@ import org.apache.cassandra.utils.FBUtilities;
  * An expired cell counts as a tombstone. It reads only statistics. Not thread-safe. See journal/purged-tombstone-hides-write.md.
  */
 final class PurgedTombstones {
-    private static final long NO_PURGE = Long.MIN_VALUE;
+    static final long NO_PURGE = Long.MIN_VALUE;
 
     /** Covers clock skew and the time from a coordinator to a memtable. */
     private static final long CLOCK_MARGIN_SECONDS = 60;
@@ -78,10 +78,14 @@ final class PurgedTombstones {
         return sealed.setMaxPurgedTimestamp(maxPurgedTimestamp).putAllMinWriteTimestamps(writes.listEntries());
     }
 
-    void handleNotification(INotification notification, Tracker tracker) {
+    /** {@code isFromReplica} tells whether another replica has streamed the SSTables that {@code notification} adds. */
+    void handleNotification(INotification notification, Tracker tracker, boolean isFromReplica) {
         if (notification instanceof MemtableSwitchedNotification switched) {
             memtableStartSeconds.putIfAbsent(switched.previous, 0L);
             observeMemtable(switched.next);
+        } else if (notification instanceof SSTableAddedNotification added && isFromReplica) {
+            // Their rows are no new writes: that replica's history has them, and a restore merges its state anyway.
+            added.added.forEach(sstable -> recordAddedTombstones(tracker, sstable, 0));
         } else if (notification instanceof SSTableAddedNotification added) {
             long startSeconds =
                     added.memtable().map(memtableStartSeconds::remove).orElse(0L);
@@ -103,6 +107,10 @@ final class PurgedTombstones {
         minAddedTimestamp = Math.min(minAddedTimestamp, sstable.getMinTimestamp());
         writes.addWrites(System.currentTimeMillis(), sstable.getMinTimestamp());
         recordConcurrentWrite(tracker, sstable.getMinTimestamp());
+        recordAddedTombstones(tracker, sstable, startSeconds);
+    }
+
+    private void recordAddedTombstones(Tracker tracker, SSTableReader sstable, long startSeconds) {
         // Cassandra notifies the compaction strategy first, which can select this SSTable at once.
         minConcurrentTimestamps.remove(sstable.descriptor);
         recordGcGrace(tracker.cfstore.metadata().params.gcGraceSeconds);

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.cassandra.tcm.Epoch;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -54,6 +56,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private final NotifiedSstables notifiedSstables = new NotifiedSstables();
     private final IncomingStreams streams =
             new IncomingStreams((operation, tableIds) -> runListener(() -> recordStream(operation, tableIds)));
+    private final RangeGains rangeGains = new RangeGains();
     private final MutationLog log;
     private final AdditionPins additionPins;
     private final OnlineReplay replay;
@@ -63,12 +66,14 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         this.log = log;
         additionPins = new AdditionPins(log, indexFiles, this::findGeneration);
         replay = OnlineReplay.observeReplays(table -> runListener(() -> invalidateReplayedTable(table)));
+        ClusterMetadataService.instance().log().addListener(this);
         streams.observeStreams();
     }
 
     /** Finds the operations of Cassandra that have ended without an event. The caller must hold no monitor. */
     void pollOperations() {
         streams.removeEndedSessions();
+        rangeGains.pollCleanups();
     }
 
     boolean isReceivingStream(TableId tableId) {
@@ -76,11 +81,29 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     }
 
     private void recordStream(StreamOperation operation, Set<TableId> tableIds) {
+        Stream<TableMetadata> tables = tableIds.stream()
+                .map(ClusterMetadata.current().schema::getTableMetadata)
+                .filter(Objects::nonNull);
         if (operation.requiresViewBuild()) {
-            tableIds.stream()
-                    .map(ClusterMetadata.current().schema::getTableMetadata)
-                    .filter(Objects::nonNull)
-                    .forEach(table -> findTracker(table).ifPresent(this::recordViewStream));
+            tables.forEach(table -> findTracker(table).ifPresent(this::recordViewStream));
+        } else if (operation == StreamOperation.BOOTSTRAP) {
+            // The rows that a table has when it is first observed count as new writes, against the bases of all nodes.
+            tables.forEach(this::readGeneration);
+        }
+    }
+
+    private synchronized void recordCleanup(Tracker tracker) {
+        if (rangeGains.mayCleanupMissGain()) {
+            startGeneration(tracker, Generation::createNext);
+        } else {
+            Optional.ofNullable(generations.get(tracker)).ifPresent(Generation::recordCleanup);
+        }
+    }
+
+    /** The rows that a cleanup has removed would be restored from now on. */
+    public synchronized void recordRangeGain(Tracker tracker) {
+        if (Optional.ofNullable(generations.get(tracker)).filter(Generation::hasCleanup).isPresent()) {
+            startGeneration(tracker, Generation::createNext);
         }
     }
 
@@ -180,6 +203,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
                 && evidence.generation().getAdditions().getCount() == evidence.additionCount()
                 && !(table.isCounter()
                         && mayHaveUnflushedCounterTombstone(evidence.store().getTracker()))
+                && !evidence.generation().hasCleanupSince(baseStartNanos)
                 && !evidence.tombstones().mayHideWrite(evidence.store().getTracker())
                 && evidence.tombstones().findMaxPurgedTimestamp(baseStartNanos).isEmpty();
     }
@@ -198,8 +222,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     }
 
     private void observeTable(Tracker tracker) {
-        ClusterMetadataService.instance().log().addListener(this);
-        tracker.subscribe(this);
+        if (!purges.containsKey(tracker)) {
+            tracker.subscribe(this);
+        }
         purges.put(tracker, new PurgedTombstones(tracker));
         notifiedSstables.addSstables(tracker.getView().select(SSTableSet.CANONICAL));
     }
@@ -251,15 +276,21 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     }
 
     /** Returns what the current generation has purged during the life of a base that had {@code baseAge} at {@code nanos}. */
-    synchronized Optional<TablePurge> findPurge(TableMetadata table, Duration baseAge, long nanos) {
-        return findTracker(table)
-                .map(purges::get)
-                .flatMap(tombstones -> tombstones.findMaxPurgedTimestamp(nanos - baseAge.toNanos()))
-                .map(timestamp -> TablePurge.newBuilder()
-                        .setTableId(SchemaConverter.convertId(table.id))
-                        .setMaxTimestamp(timestamp)
-                        .setMaxAgeMillis(baseAge.toMillis())
-                        .build());
+    synchronized Optional<TablePurge> findPurge(TableMetadata table, Duration baseAge, long nanos, Epoch epoch) {
+        long startNanos = nanos - baseAge.toNanos();
+        Optional<Tracker> tracker = findTracker(table);
+        Optional<Long> timestamp = tracker.map(purges::get).flatMap(found -> found.findMaxPurgedTimestamp(startNanos));
+        boolean hasCleanup = tracker.map(generations::get)
+                .filter(generation -> generation.hasCleanupSince(startNanos))
+                .isPresent();
+        if (timestamp.isEmpty() && !hasCleanup) {
+            return Optional.empty();
+        }
+        TablePurge.Builder purge = TablePurge.newBuilder()
+                .setTableId(SchemaConverter.convertId(table.id))
+                .setMaxTimestamp(timestamp.orElse(PurgedTombstones.NO_PURGE))
+                .setMaxAgeMillis(baseAge.toMillis());
+        return Optional.of((hasCleanup ? purge.setForeignRowsEpoch(epoch.getEpoch()) : purge).build());
     }
 
     /** See {@code NodeState.unaffected_table_ids}. */
@@ -292,19 +323,30 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         if (sender instanceof Tracker tracker && BaseRules.invalidatesBase(notification)) {
             runListener(() -> invalidateBases(tracker));
         } else if (sender instanceof Tracker tracker) {
-            if (notification instanceof SSTableAddedNotification added) {
-                runListener(() -> endGenerationIfCounterIsDeleted(tracker, added.added));
-            }
-            runListener(
-                    () -> updatePurges(tracker, tombstones -> tombstones.handleNotification(notification, tracker)));
+            runListener(() -> recordNotification(notification, tracker));
             runListener(() -> additionPins.handleNotification(notification, tracker));
         }
         runListener(() -> notifiedSstables.handleNotification(notification));
     }
 
+    private void recordNotification(INotification notification, Tracker tracker) {
+        if (notification instanceof SSTableAddedNotification added) {
+            endGenerationIfCounterIsDeleted(tracker, added.added);
+        } else if (BaseRules.isCleanup(notification)) {
+            recordCleanup(tracker);
+        }
+        boolean isFromReplica = notification instanceof SSTableAddedNotification added
+                && added.memtable().isEmpty()
+                && streams.isAddingFromReplica(tracker.cfstore.metadata.id);
+        updatePurges(tracker, tombstones -> tombstones.handleNotification(notification, tracker, isFromReplica));
+    }
+
     /** Whoever reads {@code next} and then a generation gets the new one. */
     @Override
     public void notifyPreCommit(ClusterMetadata previous, ClusterMetadata next, boolean fromSnapshot) {
+        runListener(() -> rangeGains.recordEpoch(previous, next).stream()
+                .flatMap(keyspace -> keyspace.tables.stream())
+                .forEach(table -> findTracker(table).ifPresent(this::recordRangeGain)));
         visitChangedTables(previous, next, change -> {
             findTracker(change.before())
                     .ifPresent(tracker -> updatePurges(

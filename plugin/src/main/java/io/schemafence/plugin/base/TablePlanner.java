@@ -24,7 +24,8 @@ final class TablePlanner {
     private final BaseEntries entries;
     private final Position position;
     private final LogCut cut;
-    private final DistributedSchema schema = ClusterMetadata.current().schema;
+    private final ClusterMetadata metadata = ClusterMetadata.current();
+    private final DistributedSchema schema = metadata.schema;
     private final boolean hasUnloggedMemtable = MemtableConfigurations.hasUnloggedMemtable();
     private final List<BasePlan.ReusedTable> reusedTables = new ArrayList<>();
     private final List<BasePlan.Fallback> fallbacks = new ArrayList<>();
@@ -75,7 +76,7 @@ final class TablePlanner {
         TableMetadata table = schema.getTableMetadata(requested.id);
         // Before the generation is compared, because the next one forgets the purges.
         Optional<TablePurge> purge =
-                offeredBase.flatMap(base -> generations.findPurge(requested, computeAge(base), position.startNanos()));
+                offeredBase.flatMap(base -> generations.findPurge(requested, computeAge(base), position.startNanos(), metadata.epoch));
         if (table == null || generation.isEmpty() || !generation.equals(generations.readGeneration(table))) {
             return addFallback(requested, FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED, Optional.empty());
         }
@@ -170,7 +171,7 @@ final class TablePlanner {
     /** The manager would ask this node too, and then discard the bases of all nodes that have purged, and repeat their cuts. */
     private Optional<FallbackCause> anticipatePurgeCheck(Optional<TablePurge> purge) {
         return purge.filter(found ->
-                        ClusterMetadata.current().directory.peerIds().size() > 1 && !generations.isUnaffectedBy(found))
+                        metadata.directory.peerIds().size() > 1 && !generations.isUnaffectedBy(found))
                 .map(unused -> FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 

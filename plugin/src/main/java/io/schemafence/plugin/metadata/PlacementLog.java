@@ -10,7 +10,9 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.plugin.TableCreation;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +42,21 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
     private final TreeMap<Long, State> states = new TreeMap<>();
 
     private long lastEpoch = Long.MIN_VALUE;
+    private long lastMovementEpoch;
     private @Nullable DataPlacements lastPlacements;
     private Map<String, ReplicationParams> lastReplication = Map.of();
 
     private record State(Map<ByteString, List<String>> keyspacesByPlacement, Set<ByteString> accordTableIds) {
+        boolean hasMovedKeyspace(State previous) {
+            return !Maps.difference(indexPlacements(), previous.indexPlacements()).entriesDiffering().isEmpty();
+        }
+
+        private Map<String, ByteString> indexPlacements() {
+            Map<String, ByteString> placements = new HashMap<>();
+            keyspacesByPlacement.forEach((placement, names) -> names.forEach(name -> placements.put(name, placement)));
+            return placements;
+        }
+
         long estimateBytes() {
             return (long) BYTES_PER_NAME * accordTableIds.size()
                     + keyspacesByPlacement.entrySet().stream()
@@ -97,6 +110,9 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
                         : converter.convertPlacements(metadata),
                 findAccordTables(metadata));
         if (!state.equals(last)) {
+            if (last == null || state.hasMovedKeyspace(last)) {
+                lastMovementEpoch = firstEpoch;
+            }
             states.put(firstEpoch, state);
             removeOldStates();
         }
@@ -156,6 +172,7 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
         PlacementHistory.Builder history = PlacementHistory.newBuilder()
                 .setComplete(firstKey != null)
                 .setUnchangedSinceEpoch(firstKey == null ? fromEpoch : firstKey)
+                .setLastMovementEpoch(lastMovementEpoch)
                 .addAllNodes(converter.getNodes());
         for (Map.Entry<ByteString, Long> placement : firstEpochs.entrySet()) {
             history.addPlacementsBuilder()

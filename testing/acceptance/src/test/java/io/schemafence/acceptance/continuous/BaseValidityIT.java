@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.continuous;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
@@ -15,7 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,8 +50,14 @@ class BaseValidityIT {
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
         flushStatement("kept", DELETION, PURGEABLE_AGE);
+        flushStatement("repaired", DELETION, PURGEABLE_AGE);
+        cluster.getNode(2).blockVerbs("MUTATION_REQ");
+        cluster.executeOnNode(
+                1, ConsistencyLevel.ONE, "INSERT INTO shop.repaired (id, amount) VALUES (2, 2) USING TIMESTAMP 1000");
+        flushTable("repaired");
         keptFlushTime = Instant.now();
         takeBackup(cluster);
+        cluster.clearMessageFilters();
         ContinuousBackups.awaitBases(cluster);
         cluster.runJson("schedule", "pause");
     }
@@ -112,6 +122,73 @@ class BaseValidityIT {
 
         assertUsedLog(cluster, backupId, "shop.kept");
         assertRestoresTable(cluster, backupId, "shop.kept");
+    }
+
+    @Test
+    void repairOfARowThatIsOlderThanAPurgedTombstoneKeepsTheBasesOfAllNodes() {
+        Polling.waitUntil("the row is no recent write", () -> Instant.now().isAfter(keptFlushTime.plus(WRITE_MARGIN)));
+        cluster.executeDdl("ALTER TABLE shop.repaired WITH gc_grace_seconds = 864001");
+        takeBackup(cluster, "--require-all-replicas");
+        compactTable("repaired");
+        cluster.getNode(1).runNodetool("repair", "--full", "shop", "repaired").requireSuccess();
+        cluster.executeCql("INSERT INTO shop.repaired (id, amount) VALUES (3, 3)");
+
+        String backupId = takeBackup(cluster, "--require-all-replicas");
+
+        assertUsedLog(cluster, backupId, "shop.repaired");
+        assertThat(ContinuousBackups.readTable(cluster, backupId, "shop.repaired"))
+                .anyMatch(stored -> stored.base().orElseThrow().getAddedSstableCount() > 0);
+        assertRestoresTable(cluster, backupId, "shop.repaired");
+    }
+
+    /** The cleanup removes the rows of ranges that the node has again, from a base that is newer than their return. */
+    @Test
+    void deletedRowsDoNotReturnWithRangesThatReturnDuringACleanup() {
+        String replication = " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %d}";
+        cluster.executeDdl(
+                "CREATE KEYSPACE moved" + replication.formatted(2),
+                "CREATE TABLE moved.items (id int PRIMARY KEY, payload text) WITH compression = {'enabled': false}");
+        IntStream.range(0, 400)
+                .forEach(id -> cluster.executeCql(
+                        "INSERT INTO moved.items (id, payload) VALUES (?, ?)", id, "x".repeat(100_000)));
+        cluster.executeDdl("ALTER KEYSPACE moved" + replication.formatted(1));
+        List<String> purge = new ArrayList<>(List.of("forcecompact", "moved", "items"));
+        for (int id = 0; id < 20; id++) {
+            cluster.executeCql("DELETE FROM moved.items WHERE id = ?", id);
+            purge.add(Integer.toString(id));
+        }
+        for (CassandraNode node : cluster.getNodes()) {
+            node.flushTables("moved");
+            node.runNodetool(purge.toArray(String[]::new)).requireSuccess();
+        }
+        cluster.getNode(2).runNodetool("cleanup", "moved").requireSuccess();
+
+        CassandraNode node = cluster.getNode(1);
+        node.runNodetool("setcompactionthroughput", "1").requireSuccess();
+        var cleanup = CompletableFuture.runAsync(
+                () -> node.runNodetool("cleanup", "moved").requireSuccess(), task -> new Thread(task).start());
+        try {
+            Polling.waitUntil(
+                    "the cleanup has started",
+                    () -> cleanup.isDone()
+                            || cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT kind FROM system_views.sstable_tasks")
+                                    .all().stream()
+                                    .anyMatch(row -> "cleanup".equalsIgnoreCase(row.getString(0))));
+            cluster.executeDdl(
+                    "ALTER KEYSPACE moved" + replication.formatted(2),
+                    "ALTER TABLE moved.items WITH gc_grace_seconds = 864001");
+            takeBackup(cluster, "--require-all-replicas");
+        } finally {
+            node.runNodetool("setcompactionthroughput", "0").requireSuccess();
+            cleanup.join();
+        }
+
+        String backupId = takeBackup(cluster, "--require-all-replicas");
+        cluster.runJson("restore", backupId, "--include", "moved.items", "--rename", "moved.items=moved.copy");
+        assertThat(cluster.executeCql("SELECT id FROM moved.copy"))
+                .map(row -> row.getInt(0))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(20, 400).boxed().toList());
+        cluster.executeDdl("DROP KEYSPACE moved");
     }
 
     @Test

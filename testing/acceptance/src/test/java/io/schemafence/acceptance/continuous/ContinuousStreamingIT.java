@@ -17,6 +17,7 @@ import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.process.Polling;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ class ContinuousStreamingIT {
     private int downloadCount;
 
     @Test
-    void bootstrapAndCleanupCauseNewBasesButRepairAndDecommissionDoNot() {
+    void streamsAndCleanupKeepBasesUntilCleanedRangesReturn() {
         cluster = FIXTURE.startCluster(settings -> settings.nodeCount(1)
                 .cmsCount(1)
                 .continuous(true)
@@ -42,6 +43,8 @@ class ContinuousStreamingIT {
                         .putYaml("transfer_hints_on_decommission", false)));
         createTable("moved", 1);
         insertRows("moved.items", 0, 100, 1, ConsistencyLevel.ALL);
+        cluster.executeDdl("CREATE TABLE moved.kept (id int PRIMARY KEY, amount int)");
+        insertRows("moved.kept", 0, 100, 1, ConsistencyLevel.ALL);
         takeBackup(cluster);
         ContinuousBackups.awaitBases(cluster);
         cluster.runJson("schedule", "pause");
@@ -59,12 +62,32 @@ class ContinuousStreamingIT {
         IntStream.range(0, 50).forEach(id -> cluster.executeCql("DELETE FROM moved.items WHERE id = ?", id));
         assertOneNodeFallsBack("moved.items");
 
-        cluster.getNode(1).runNodetool("cleanup", "moved").requireSuccess();
-        assertOneNodeFallsBack("moved.items");
+        cluster.getNode(1).flushTables("moved");
+        cluster.getNode(1).runNodetool("cleanup", "moved", "items").requireSuccess();
+        cluster.getNode(1).runNodetool("upgradesstables", "--include-all-sstables", "moved").requireSuccess();
+        cluster.getNode(1).runNodetool("relocatesstables", "moved").requireSuccess();
+        cluster.getNode(1).runNodetool("garbagecollect", "moved").requireSuccess();
         assertRestoresFromLog("moved.items", 100);
+        assertCleanedRowsAreNotRestored();
 
         assertRepairsKeepBases();
-        assertDecommissionKeepsBase();
+        assertDecommissionKeepsUncleanedBase();
+    }
+
+    /** The base of node 1 still has the rows of node 2's ranges, among them deleted ones whose tombstones only node 2 has. */
+    private void assertCleanedRowsAreNotRestored() {
+        String backupId = takeBackup(cluster);
+        assertUsedLog(cluster, backupId, "moved.items");
+        cluster.runJson("restore", backupId, "--own-files", "--include", "moved.items", "--rename", "moved.items=moved.own");
+        Path output = FIXTURE.createDirectory();
+        cluster.runJson("download", backupId, "--output-directory", output.toString(), "--include", "moved.items");
+        cluster.executeDdl("CREATE TABLE moved.loaded (id int PRIMARY KEY, amount int)");
+        for (CassandraNode node : cluster.getNodes()) {
+            // This fails for a row outside the node's ranges.
+            node.runNodetool("import", "--extended-verify", "moved", "loaded", output.resolve(Path.of(node.getHostId(), "moved", "items")).toString())
+                    .requireSuccess();
+        }
+        assertThat(readRows(cluster, "moved.loaded")).isEqualTo(readRows(cluster, "moved.items"));
     }
 
     private void assertRepairsKeepBases() {
@@ -134,19 +157,28 @@ class ContinuousStreamingIT {
         }
     }
 
-    /** The ranges that node 1 has cleaned up return to it, as entire SSTables. */
-    private void assertDecommissionKeepsBase() {
+    /** Node 2's ranges return to node 1, as entire SSTables and without the tombstones of the rows that it has cleaned up. */
+    private void assertDecommissionKeepsUncleanedBase() {
         cluster.executeDdl("DROP KEYSPACE repaired");
+        insertRows("moved.kept", 100, 120, 1, ConsistencyLevel.ALL);
+        for (String table : List.of("items", "own")) {
+            List<String> command = new ArrayList<>(List.of("forcecompact", "moved", table));
+            IntStream.range(0, 50).forEach(id -> command.add(Integer.toString(id)));
+            cluster.getNode(2).flushTables("moved", table);
+            cluster.getNode(2).runNodetool(command.toArray(String[]::new)).requireSuccess();
+        }
         cluster.getNode(2).runNodetool("decommission", "--force").requireSuccess();
         cluster.getAgent(2).stop();
         cluster.getNode(2).kill();
 
         String backupId = takeBackup(cluster);
 
-        StoredTable stored = Iterables.getOnlyElement(ContinuousBackups.readTable(cluster, backupId, "moved.items"));
+        StoredTable stored = Iterables.getOnlyElement(ContinuousBackups.readTable(cluster, backupId, "moved.kept"));
         assertThat(stored.base().orElseThrow().getAddedSstableCount()).isPositive();
+        assertRestoresTable(cluster, backupId, "moved.kept");
         assertThat(ContinuousBackups.restoreRows(cluster, backupId, "moved.items"))
                 .hasSize(70)
+                .isEqualTo(readRows(cluster, "moved.own"))
                 .isEqualTo(readRows(cluster, "moved.items"));
     }
 
