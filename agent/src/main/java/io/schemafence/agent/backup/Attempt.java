@@ -209,6 +209,7 @@ final class Attempt {
                     .setAttemptId(id.value())
                     .addAllIncludes(request.getIncludesList())
                     .addAllExcludes(request.getExcludesList())
+                    .addAllSavedViewIds(request.getSavedViewIdsList())
                     .setExcludesOtherCase(request.getExcludesOtherCase());
             NodeSnapshot snapshot = plan.createSnapshot(context.snapshots(), snapshotRequest, request.getMaxPinBytes());
             pinned.complete(snapshot);

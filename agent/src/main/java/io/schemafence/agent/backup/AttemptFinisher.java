@@ -73,6 +73,7 @@ final class AttemptFinisher {
                 .setStartEpoch(pinned.getStartEpoch())
                 .setSnapshotEpoch(pinned.getEpoch())
                 .addAllUnsavedTableIds(pinned.getCutResult().getUnsavedTableIdsList())
+                .addAllViewSizes(pinned.getViewSizesList())
                 .setNodeReady(pinned.getReady());
         pinned.getFillingTablesList()
                 .forEach(table -> manifest.addFillingTables(

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The CQL scripts of a download. A view's saved SSTables lack rows if Cassandra was still building it, and an import derives
+ * The CQL scripts of a download. A backup has no rows of most views, and an import derives
  * no view rows, so a second script builds the views from the loaded tables.
  */
 final class SchemaFiles {
@@ -70,7 +70,7 @@ final class SchemaFiles {
     List<String> listWarnings() {
         List<String> warnings = new ArrayList<>();
         if (!rebuiltViews.isEmpty()) {
-            warnings.add("The SSTables of views may lack rows; run " + VIEWS_FILE_NAME + " once the tables are loaded");
+            warnings.add("The download lacks rows of views; run " + VIEWS_FILE_NAME + " once the tables are loaded");
         }
         warnings.addAll(columnListWarnings);
         return warnings;

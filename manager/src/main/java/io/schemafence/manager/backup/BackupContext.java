@@ -13,6 +13,7 @@ import io.schemafence.protocol.format.ObjectSeries;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.SchemaReference;
+import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
@@ -71,6 +72,7 @@ final class BackupContext {
     private final Map<BackupId, Map<ByteString, BlobReference>> pinnedNodeManifests = new HashMap<>();
     private final Set<Long> earlierRunIds = new HashSet<>();
     private final List<SchemaReference> pinnedSchemas = new ArrayList<>();
+    private final Set<ByteString> savedViewIds = new HashSet<>();
     private final Set<String> suspectKeys = ConcurrentHashMap.newKeySet();
     private final List<ObjectSeries> suspectSeries = new ArrayList<>();
     private CompletableFuture<Boolean> startCreated = CompletableFuture.completedFuture(true);
@@ -235,6 +237,20 @@ final class BackupContext {
         return objects;
     }
 
+    /**
+     * Has later attempts save the rows of the selected views that no restore can build, and returns whether the earlier ones lack
+     * any. A recovery point does without them.
+     */
+    boolean addRejectedViews(CapturedMetadata metadata) {
+        return !id.isPoint()
+                && savedViewIds.addAll(metadata.schema().listViews().stream()
+                        .filter(view -> metadata.findTable(view.getId(), parameters.selection())
+                                        .isPresent()
+                                && metadata.findRejection(view).isPresent())
+                        .map(TableDefinition::getId)
+                        .toList());
+    }
+
     /** Returns the operator's current cap on each node's upload rate, or 0 for none. */
     long getRateLimit() {
         return Objects.requireNonNullElse(
@@ -256,6 +272,7 @@ final class BackupContext {
             state.getPinnedSessions(id).forEach(session -> request.addSessionIds(session.value()));
             request.setLogConfiguration(logRequests.createRequest(hostId));
         }
+        request.addAllSavedViewIds(savedViewIds);
         if (isOptional && hasOptionalCuts) {
             request.setMaxPinBytes(WaitPolicy.MAX_PIN_BYTES);
         }

@@ -128,9 +128,12 @@ final class BackupProcedure {
         if (context.mayMissEndOfRestore(metadata, snapshots) && restoreRetryCount++ < MAX_RESTORE_RETRY_COUNT) {
             return repeatSnapshots("a restore may have ended since");
         }
-        Set<TableId> purgedTables = Sets.union(purges.findAffectedTables(truncations.lastStates()), purges.findMovedTables(metadata.response().getPlacementHistory()));
+        Set<TableId> purgedTables = Sets.union(
+                purges.findAffectedTables(truncations.lastStates()),
+                purges.findMovedTables(metadata.response().getPlacementHistory()));
         if (nodes.repeatPurgedSnapshots(purgedTables)) {
-            String reason = "purged tombstones or rows in the bases of tables " + purgedTables + " could change a restore";
+            String reason =
+                    "purged tombstones or rows in the bases of tables " + purgedTables + " could change a restore";
             if (purgeRetryCount++ == MAX_PURGE_RETRY_COUNT) {
                 throw new BackupFailedException(ReasonCode.NO_NODE_SAVED, "No node could be saved: " + reason);
             }
@@ -149,6 +152,9 @@ final class BackupProcedure {
         if (validated.isEmpty()) {
             hasValidationFailed = true;
             return new Repeated("repeats its barrier, because no node could validate the changed definitions");
+        }
+        if (context.addRejectedViews(validated.get())) {
+            return repeatSnapshots("they lack the rows of views that a restore cannot build");
         }
         return collectManifests(new FencedSnapshots(
                 snapshots,

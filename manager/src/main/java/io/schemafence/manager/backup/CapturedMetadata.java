@@ -13,6 +13,7 @@ import io.schemafence.protocol.plugin.CaptureSchemaResponse;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.cql.ViewFilter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,19 @@ record CapturedMetadata(
                     ? selection.findMatchingIncludes(getQualifiedName(table)).stream()
                     : Stream.empty();
         }
+    }
+
+    /** Returns why a restore cannot create {@code table} as it is. */
+    Optional<String> findRejection(TableDefinition table) {
+        ClusterSchema.Builder keyspace = ClusterSchema.newBuilder();
+        schema.findKeyspace(table.getKeyspace()).ifPresent(keyspace::addKeyspaces);
+        return ViewFilter.findAmbiguity(keyspace.build(), table)
+                .map(ambiguity -> ambiguity
+                        + (table.getView().getWhereClauseEscaped()
+                                ? "; create the view again"
+                                : "; upgrade the agents and their plugins"))
+                .or(() -> Optional.ofNullable(rejections.get(table.getId()))
+                        .map(reason -> "Cassandra rejects the statements that create it: " + reason));
     }
 
     /** Stands in when no node could provide its metadata. Its placement history is incomplete. */

@@ -4,10 +4,10 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.TablePurge;
 import io.schemafence.protocol.plugin.NodeState;
+import io.schemafence.protocol.plugin.PlacementHistory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -59,7 +59,8 @@ final class PurgeCheck {
         return Maps.filterValues(
                         purgesByTable,
                         purge -> purge.hasForeignRowsEpoch()
-                                && (!history.getComplete() || purge.getForeignRowsEpoch() < history.getLastMovementEpoch()))
+                                && (!history.getComplete()
+                                        || purge.getForeignRowsEpoch() < history.getLastMovementEpoch()))
                 .keySet();
     }
 

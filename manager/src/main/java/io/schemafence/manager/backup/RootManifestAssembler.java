@@ -8,7 +8,6 @@ import io.schemafence.manager.coverage.CoverageCheck;
 import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.coverage.PendingFills;
 import io.schemafence.manager.coverage.SavedReplica;
-import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.IndexedSchema;
 import io.schemafence.protocol.format.MissingNode;
@@ -29,7 +28,6 @@ import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.cql.ViewFilter;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.schema.SchemaStore;
 import java.util.BitSet;
@@ -143,15 +141,7 @@ final class RootManifestAssembler {
                 .sorted(SchemaLayers.TABLE_ORDER)
                 .toList();
         for (TableDefinition table : candidates) {
-            ClusterSchema.Builder keyspace = ClusterSchema.newBuilder();
-            schema.findKeyspace(table.getKeyspace()).ifPresent(keyspace::addKeyspaces);
-            Optional<String> rejection = ViewFilter.findAmbiguity(keyspace.build(), table)
-                    .map(ambiguity -> ambiguity
-                            + (table.getView().getWhereClauseEscaped()
-                                    ? "; create the view again"
-                                    : "; upgrade the agents and their plugins"))
-                    .or(() -> Optional.ofNullable(fenced.metadata().rejections().get(table.getId()))
-                            .map(reason -> "Cassandra rejects the statements that create it: " + reason));
+            Optional<String> rejection = fenced.metadata().findRejection(table);
             boolean isSelected = isLive(table.getId());
             if (rejection.isPresent()
                     && (isSelected || (table.hasView() && isLive(table.getView().getBaseTableId())))) {

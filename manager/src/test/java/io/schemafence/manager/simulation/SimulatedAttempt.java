@@ -126,10 +126,7 @@ final class SimulatedAttempt {
                 .setSnapshotEpoch(node.epoch)
                 .setNodeReady(true)
                 .addAllUnsavedTableIds(isLimited ? List.of(tableId) : List.of())
-                .addAllPurges(
-                        node.hasPurgedTombstone
-                                ? List.of(purge.build())
-                                : List.of())
+                .addAllPurges(node.hasPurgedTombstone ? List.of(purge.build()) : List.of())
                 .build());
         if (isLimited) {
             uploadNextPack();

@@ -4,8 +4,8 @@ import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.SealedTable;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** A period in which no event has invalidated the bases of one table. Thread-safe. */

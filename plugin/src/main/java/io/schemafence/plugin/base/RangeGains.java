@@ -1,17 +1,14 @@
 package io.schemafence.plugin.base;
 
 import com.google.common.collect.RangeSet;
-import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.plugin.node.TableStores;
+import io.schemafence.protocol.format.TokenRanges;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.dht.Range;
-import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.ReplicationParams;
 import org.apache.cassandra.tcm.ClusterMetadata;
@@ -53,8 +50,9 @@ final class RangeGains {
         DataPlacement placementBefore = previous.placement(before.params.replication);
         DataPlacement placementAfter = next.placement(after.params.replication);
         // The cleanup of named files keeps only the ranges that the node reads.
-        return !placementBefore.equals(placementAfter) && (gainsRange(placementBefore.writes, placementAfter.writes)
-                || gainsRange(placementBefore.reads, placementAfter.reads));
+        return !placementBefore.equals(placementAfter)
+                && (gainsRange(placementBefore.writes, placementAfter.writes)
+                        || gainsRange(placementBefore.reads, placementAfter.reads));
     }
 
     private static boolean gainsRange(ReplicaGroups before, ReplicaGroups after) {
@@ -62,10 +60,10 @@ final class RangeGains {
     }
 
     private static RangeSet<Long> readRanges(ReplicaGroups replicas) {
-        return TokenRanges.toRangeSet(replicas.byEndpoint()
-                .get(FBUtilities.getBroadcastAddressAndPort())
-                .onlyFull()
-                .ranges().stream().map(range -> TokenRanges.createRange(range.left.getLongValue(), range.right.getLongValue())).toList());
+        return TokenRanges.toRangeSet(
+                replicas.byEndpoint().get(FBUtilities.getBroadcastAddressAndPort()).onlyFull().ranges().stream()
+                        .map(range -> TokenRanges.createRange(range.left.getLongValue(), range.right.getLongValue()))
+                        .toList());
     }
 
     /** A cleanup reads the node's ranges at its start, and can run for hours. */

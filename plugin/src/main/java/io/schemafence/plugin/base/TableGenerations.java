@@ -20,10 +20,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.cassandra.tcm.Epoch;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.Tracker;
@@ -37,6 +36,7 @@ import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.streaming.StreamOperation;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.ClusterMetadataService;
+import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,9 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
 
     /** The rows that a cleanup has removed would be restored from now on. */
     public synchronized void recordRangeGain(Tracker tracker) {
-        if (Optional.ofNullable(generations.get(tracker)).filter(Generation::hasCleanup).isPresent()) {
+        if (Optional.ofNullable(generations.get(tracker))
+                .filter(Generation::hasCleanup)
+                .isPresent()) {
             startGeneration(tracker, Generation::createNext);
         }
     }

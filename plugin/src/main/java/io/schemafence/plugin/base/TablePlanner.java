@@ -75,8 +75,8 @@ final class TablePlanner {
             boolean releasesAdditions) {
         TableMetadata table = schema.getTableMetadata(requested.id);
         // Before the generation is compared, because the next one forgets the purges.
-        Optional<TablePurge> purge =
-                offeredBase.flatMap(base -> generations.findPurge(requested, computeAge(base), position.startNanos(), metadata.epoch));
+        Optional<TablePurge> purge = offeredBase.flatMap(
+                base -> generations.findPurge(requested, computeAge(base), position.startNanos(), metadata.epoch));
         if (table == null || generation.isEmpty() || !generation.equals(generations.readGeneration(table))) {
             return addFallback(requested, FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED, Optional.empty());
         }
@@ -170,8 +170,7 @@ final class TablePlanner {
 
     /** The manager would ask this node too, and then discard the bases of all nodes that have purged, and repeat their cuts. */
     private Optional<FallbackCause> anticipatePurgeCheck(Optional<TablePurge> purge) {
-        return purge.filter(found ->
-                        metadata.directory.peerIds().size() > 1 && !generations.isUnaffectedBy(found))
+        return purge.filter(found -> metadata.directory.peerIds().size() > 1 && !generations.isUnaffectedBy(found))
                 .map(unused -> FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
     }
 

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.metadata;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
@@ -12,7 +13,6 @@ import io.schemafence.protocol.plugin.TableCreation;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,9 @@ public final class PlacementLog implements ChangeListener, AutoCloseable {
 
     private record State(Map<ByteString, List<String>> keyspacesByPlacement, Set<ByteString> accordTableIds) {
         boolean hasMovedKeyspace(State previous) {
-            return !Maps.difference(indexPlacements(), previous.indexPlacements()).entriesDiffering().isEmpty();
+            return !Maps.difference(indexPlacements(), previous.indexPlacements())
+                    .entriesDiffering()
+                    .isEmpty();
         }
 
         private Map<String, ByteString> indexPlacements() {

@@ -55,7 +55,7 @@ final class PinLimits {
         return sstable.onDiskLength() + SSTABLE_METADATA_BYTES;
     }
 
-    private static long estimateSize(TableMetadata table) {
+    static long estimateSize(TableMetadata table) {
         ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
         if (store == null) {
             return 0;

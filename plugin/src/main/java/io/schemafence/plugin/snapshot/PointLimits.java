@@ -43,7 +43,7 @@ final class PointLimits {
                 // Without a store, the snapshot must name the table as dropped, which costs a point no coverage.
                 costs.put(table.id, PinBudget.Cost.NONE);
             } else if (!SchemaConstants.isSystemKeyspace(table.keyspace) && isLogged.test(table)) {
-                costs.put(table.id, estimateSnapshot(store, storedNames));
+                costs.put(table.id, table.isView() ? PinBudget.Cost.NONE : estimateSnapshot(store, storedNames));
             }
         }
         // A base is never used without its added SSTables: after a repair or a moved range, coverage counts on their

@@ -1,6 +1,7 @@
 package io.schemafence.plugin.snapshot;
 
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
@@ -45,6 +46,11 @@ final class Snapshot {
     /** Returns whether the snapshot renews bases in the background, and belongs to no backup. */
     boolean isRenewal() {
         return request.getCut().getRefreshTableIdsCount() > 0;
+    }
+
+    /** A restore builds a view from its base table, so the snapshot has only its size unless the request names it. */
+    boolean omitsRows(TableMetadata table) {
+        return table.isView() && !request.getSavedViewIdsList().contains(SchemaConverter.convertId(table.id));
     }
 
     CompletableFuture<PinnedSnapshot> getResult() {

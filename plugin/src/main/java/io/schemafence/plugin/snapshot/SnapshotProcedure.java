@@ -63,6 +63,11 @@ final class SnapshotProcedure implements AutoCloseable {
         for (Snapshot.PinnedDefinition pinned : snapshot.getDefinitions()) {
             TableDefinition definition = converter.convertTable(pinned.table());
             result.addTableIds(definition.getId());
+            if (snapshot.omitsRows(pinned.table())) {
+                result.addViewSizesBuilder()
+                        .setTableId(definition.getId())
+                        .setSize(PinLimits.estimateSize(pinned.table()));
+            }
             if (!definition.getFillingRestoreId().isEmpty()) {
                 result.addFillingTablesBuilder()
                         .setTableId(definition.getId())

@@ -44,9 +44,12 @@ final class TablePinner {
             if (store == null) {
                 return false;
             }
-            if (task.includesMemtables() || memtables.estimateCapture(store).changedBytes() > MAX_UNCAPTURED_BYTES) {
+            boolean pinsRows = !snapshot.omitsRows(table);
+            if (pinsRows
+                    && (task.includesMemtables()
+                            || memtables.estimateCapture(store).changedBytes() > MAX_UNCAPTURED_BYTES)) {
                 pinData(snapshot, task, store, output, yieldPoint, pins);
-            } else {
+            } else if (pinsRows) {
                 // The agent replaces the table's entries with these, and the next cut needs the images again.
                 memtables.retainImages(store, image -> pins.add(new ImagePin(table.id, image)));
                 sstables.pinTable(store, pins);

@@ -8,6 +8,7 @@ import io.schemafence.agent.restore.plan.PlannedTable;
 import io.schemafence.agent.restore.plan.SourceNodes;
 import io.schemafence.agent.restore.plan.TableWork;
 import io.schemafence.agent.restore.plan.TargetDisk;
+import io.schemafence.agent.restore.stream.DamagedObjects;
 import io.schemafence.agent.restore.stream.SavedFile;
 import io.schemafence.agent.restore.worker.SstableWorker;
 import io.schemafence.protocol.agent.DescribeSourceRequest;
@@ -15,6 +16,7 @@ import io.schemafence.protocol.agent.ExpiredRows;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
 import io.schemafence.protocol.agent.SourceDescription;
 import io.schemafence.protocol.agent.StagingPlan;
+import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
 import io.schemafence.protocol.id.HostId;
@@ -64,7 +66,13 @@ public final class SourceDescriber {
         Map<TableId, Long> savedBytes = sources.sumSavedBytes(tables);
         Map<TableId, Double> weights = drawSample(savedBytes, SAMPLE_SIZE);
         SourceDescription.Builder description = SourceDescription.newBuilder();
-        tables.forEach(table -> description.addTableBytes(savedBytes.getOrDefault(table.id(), 0L)));
+        Map<TableId, Long> viewSizes = readViewSizes(request.getPlan());
+        for (PlannedTable table : tables) {
+            long viewSize = viewSizes.getOrDefault(table.id(), 0L);
+            description
+                    .addTableBytes(savedBytes.getOrDefault(table.id(), 0L) + viewSize)
+                    .setRestoredBytes(description.getRestoredBytes() + viewSize);
+        }
         for (List<PlannedTable> group : sources.groupTables(
                 tables.stream().filter(table -> weights.containsKey(table.id())).toList())) {
             for (SourceNodes.TableEntries table : sources.readEntries(group)) {
@@ -80,6 +88,16 @@ public final class SourceDescriber {
                 .toList();
         located.forEach(table -> sources.locateTable(table).ifPresent(description::addLocations));
         return description.addAllExpiredRows(findExpiredRows(examined, now)).build();
+    }
+
+    /** A damaged manifest adds nothing, as for tables. */
+    private Map<TableId, Long> readViewSizes(StagingPlan plan) {
+        Map<TableId, Long> sizes = new HashMap<>();
+        var unused = DamagedObjects.catchDamage(() -> sources.findManifest(HostId.fromBytes(plan.getOnlySourceHostId()))
+                .map(NodeManifest::getViewSizesList)
+                .orElse(List.of())
+                .forEach(view -> sizes.put(TableId.fromBytes(view.getTableId()), view.getSize())));
+        return sizes;
     }
 
     private List<PlannedTable> planLocatedTables(DescribeSourceRequest request) {

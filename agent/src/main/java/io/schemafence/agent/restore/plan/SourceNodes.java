@@ -196,6 +196,13 @@ public final class SourceNodes implements Closeable {
         return totals;
     }
 
+    /** Returns empty for a role copy. */
+    public Optional<NodeManifest> findManifest(HostId hostId) {
+        return manifestReferences.containsKey(hostId)
+                ? Optional.of(openManifest(hostId).getManifest())
+                : Optional.empty();
+    }
+
     /** Returns the share of {@code tables} in a node's bases, or 0 if it has no readable manifest. An empty base counts too. */
     public double computeSelectedFraction(HostId hostId, List<PlannedTable> tables) {
         Map<TableId, Long> sizes = new HashMap<>();

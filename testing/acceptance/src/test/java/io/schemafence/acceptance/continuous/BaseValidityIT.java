@@ -1,9 +1,9 @@
 package io.schemafence.acceptance.continuous;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertRestoresTable;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -18,9 +18,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -171,8 +171,11 @@ class BaseValidityIT {
             Polling.waitUntil(
                     "the cleanup has started",
                     () -> cleanup.isDone()
-                            || cluster.executeOnNode(1, ConsistencyLevel.ONE, "SELECT kind FROM system_views.sstable_tasks")
-                                    .all().stream()
+                            || cluster
+                                    .executeOnNode(
+                                            1, ConsistencyLevel.ONE, "SELECT kind FROM system_views.sstable_tasks")
+                                    .all()
+                                    .stream()
                                     .anyMatch(row -> "cleanup".equalsIgnoreCase(row.getString(0))));
             cluster.executeDdl(
                     "ALTER KEYSPACE moved" + replication.formatted(2),
@@ -187,7 +190,8 @@ class BaseValidityIT {
         cluster.runJson("restore", backupId, "--include", "moved.items", "--rename", "moved.items=moved.copy");
         assertThat(cluster.executeCql("SELECT id FROM moved.copy"))
                 .map(row -> row.getInt(0))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(20, 400).boxed().toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(20, 400).boxed().toList());
         cluster.executeDdl("DROP KEYSPACE moved");
     }
 

@@ -64,7 +64,9 @@ class ContinuousStreamingIT {
 
         cluster.getNode(1).flushTables("moved");
         cluster.getNode(1).runNodetool("cleanup", "moved", "items").requireSuccess();
-        cluster.getNode(1).runNodetool("upgradesstables", "--include-all-sstables", "moved").requireSuccess();
+        cluster.getNode(1)
+                .runNodetool("upgradesstables", "--include-all-sstables", "moved")
+                .requireSuccess();
         cluster.getNode(1).runNodetool("relocatesstables", "moved").requireSuccess();
         cluster.getNode(1).runNodetool("garbagecollect", "moved").requireSuccess();
         assertRestoresFromLog("moved.items", 100);
@@ -78,13 +80,20 @@ class ContinuousStreamingIT {
     private void assertCleanedRowsAreNotRestored() {
         String backupId = takeBackup(cluster);
         assertUsedLog(cluster, backupId, "moved.items");
-        cluster.runJson("restore", backupId, "--own-files", "--include", "moved.items", "--rename", "moved.items=moved.own");
+        cluster.runJson(
+                "restore", backupId, "--own-files", "--include", "moved.items", "--rename", "moved.items=moved.own");
         Path output = FIXTURE.createDirectory();
         cluster.runJson("download", backupId, "--output-directory", output.toString(), "--include", "moved.items");
         cluster.executeDdl("CREATE TABLE moved.loaded (id int PRIMARY KEY, amount int)");
         for (CassandraNode node : cluster.getNodes()) {
             // This fails for a row outside the node's ranges.
-            node.runNodetool("import", "--extended-verify", "moved", "loaded", output.resolve(Path.of(node.getHostId(), "moved", "items")).toString())
+            node.runNodetool(
+                            "import",
+                            "--extended-verify",
+                            "moved",
+                            "loaded",
+                            output.resolve(Path.of(node.getHostId(), "moved", "items"))
+                                    .toString())
                     .requireSuccess();
         }
         assertThat(readRows(cluster, "moved.loaded")).isEqualTo(readRows(cluster, "moved.items"));

@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.testkit.process.CommandResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -279,11 +280,17 @@ class AlteredSchemaIT {
                 "CREATE FUNCTION KS.increment(a int) CALLED ON NULL INPUT RETURNS int LANGUAGE java AS 'return a + 1;'");
         createFilteredView("items", "int", "c = increment(1)", "2");
         executeStatements("INSERT INTO KS.items (k, c) VALUES (1, 3)");
-        takeBackup();
+        String backupId = takeBackup();
         // The second statement makes the plugin evaluate the filter again.
         executeStatements(
                 "DROP FUNCTION KS.increment", "ALTER MATERIALIZED VIEW KS.items_view WITH comment = 'altered'");
 
+        assertThat(ContinuousBackups.readTable(cluster, backupId, keyspace + ".items_view"))
+                .allMatch(stored -> stored.dataEntries().isEmpty());
+        String rejectedId =
+                cluster.runCli("backup", "--json").parseJson().path("id").asText();
+        assertThat(ContinuousBackups.readTable(cluster, rejectedId, keyspace + ".items_view"))
+                .anyMatch(stored -> !stored.dataEntries().isEmpty());
         assertViewIsRefused("Cassandra rejects");
     }
 
