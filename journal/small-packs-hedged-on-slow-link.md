@@ -16,9 +16,12 @@ another slow small write ends, because the last of many packs would otherwise ha
 
 **Test.** `HedgingObjectStoreTest.smallWriteIsHedgedOnlyAfterItsTimeOnASlowLink`.
 
-**Still open.** Two later full test runs saw a log pack hedged all the same, after 5 s and after 755 ms, while large packs took up to 36 s on that link. The delay does not allow for
-what large writes have queued. The effect is a second copy of under 1 MiB.
+**A second cause.** Two later full test runs saw a log pack hedged all the same, after 5 s and after 755 ms, while large packs took up to 36 s on that link. The delay did not allow for
+what large writes had queued. The effect was a second copy of under 1 MiB.
 
 The first failure was blamed on an overloaded machine, and the second on the test. A reviewer rejected that: the test had found this bug before. Deferring a small write's hedge
 during any large write was considered and not tried; it would delay the points' hedges throughout each upload of a base.
-`HedgingObjectStoreTest.smallWriteIsNotHedgedWhileASlowLargeWriteFillsTheLink` is expected to fail. `SaturatedStoreIT` showed the bug only now and then, so it now checks the backup's own packs alone.
+
+**Its fix.** A base is slow because it is paced, and pacing happens inside the reads of its content. So the time outside those reads tells the two cases apart. No small write is hedged while
+a large one has spent over 0.5 s there. A stalled small write then waits for the large one's end or hedge. `HedgingObjectStoreTest` has both cases.
+`SaturatedStoreIT` still checks only the backup's own packs: a log pack that starts within the first 0.5 s of the saturation can still be hedged, so that check would depend on timing.

@@ -2,22 +2,19 @@ package io.schemafence.agent.rate;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
-import io.schemafence.store.BlockInputStream;
-import io.schemafence.store.ForwardingContent;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.ObjectContent;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObservedContent;
 import io.schemafence.store.StoreException;
+import io.schemafence.store.TimedContent;
 import io.schemafence.store.UploadLimiter;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -64,10 +61,13 @@ public final class LowPriorityStore extends ForwardingObjectStore {
             // The baseline is measured before this node adds any load.
             var unused = probeQueue();
         }
-        Stopwatch duration = Stopwatch.createUnstarted(ticker);
-        AtomicLong readNanos = new AtomicLong();
-        super.put(key, new TimedContent(new PacedContent(content, bucket), duration, readNanos));
-        recordBlockedTime(duration.elapsed().minusNanos(readNanos.get()));
+        TimedContent timed = new TimedContent(new PacedContent(content, bucket), ticker);
+        super.put(key, new ObservedContent(timed, byteCount -> {
+            if (byteCount > 0 && recordSentBytes(byteCount)) {
+                executor.execute(this::adjustRate);
+            }
+        }));
+        recordBlockedTime(timed.getBlockedTime());
     }
 
     /** Makes the store yield less while it is slower than the uploads of {@code throttle} require. */
@@ -151,46 +151,5 @@ public final class LowPriorityStore extends ForwardingObjectStore {
         interval.reset().start();
         intervalBytes = 0;
         hasBlockedWrite = false;
-    }
-
-    /** Starts {@code duration} when the request starts, and adds the time of each read, with its pacing, to {@code readNanos}. */
-    private final class TimedContent implements ForwardingContent {
-        private final ObjectContent content;
-        private final Stopwatch duration;
-        private final AtomicLong readNanos;
-
-        TimedContent(ObjectContent content, Stopwatch duration, AtomicLong readNanos) {
-            this.content = content;
-            this.duration = duration;
-            this.readNanos = readNanos;
-        }
-
-        @Override
-        public ObjectContent content() {
-            return content;
-        }
-
-        @Override
-        public InputStream openStream() {
-            duration.reset().start();
-            InputStream input = content.openStream();
-            return new BlockInputStream() {
-                @Override
-                protected int readBlock(byte[] target, int offset, int length) throws IOException {
-                    long startNanos = ticker.read();
-                    int count = input.read(target, offset, length);
-                    readNanos.addAndGet(ticker.read() - startNanos);
-                    if (recordSentBytes(Math.max(count, 0))) {
-                        executor.execute(LowPriorityStore.this::adjustRate);
-                    }
-                    return count;
-                }
-
-                @Override
-                public void close() throws IOException {
-                    input.close();
-                }
-            };
-        }
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +34,9 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     /** Half of the time after which a manager leaves out a node that sends nothing. */
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A large write that has waited longer for the link or the server shows a queue. */
+    private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(500);
+
     private final ExecutorService executor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
             .setNameFormat("store-request-%d")
@@ -53,6 +57,8 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
     /** The threads that have sent a part of a large write's content, but not all of it. */
     private final Set<Thread> sendingThreads = ConcurrentHashMap.newKeySet();
 
+    private final Map<TimedContent, Long> startNanosByLargeWrite = new ConcurrentHashMap<>();
+
     public HedgingObjectStore(ObjectStore delegate) {
         this(delegate, Ticker.systemTicker());
     }
@@ -71,7 +77,10 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     @Override
     public void put(String key, ObjectContent content) {
-        boolean isLarge = content.getLength() >= UploadLimiter.LARGE_WRITE_BYTES;
+        if (content.getLength() < UploadLimiter.LARGE_WRITE_BYTES) {
+            super.put(key, content);
+            return;
+        }
         long startNanos = ticker.read();
         AtomicLong sentBytes = new AtomicLong();
         Thread thread = Thread.currentThread();
@@ -83,9 +92,12 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
                 sendingThreads.remove(thread);
             }
         };
+        TimedContent timed = new TimedContent(content, ticker);
+        startNanosByLargeWrite.put(timed, startNanos);
         try {
-            super.put(key, isLarge ? new ObservedContent(content, listener) : content);
+            super.put(key, new ObservedContent(timed, listener));
         } finally {
+            startNanosByLargeWrite.remove(timed);
             sendingThreads.remove(thread);
         }
     }
@@ -121,7 +133,8 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
 
     /**
      * A small write fits in the socket buffers, so its progress is invisible. Its delay starts after the time that it
-     * would need on a slow link that it shares with all active writes, and starts again when a slow small write ends.
+     * would need on a slow link that it shares with all active writes, and starts again when a slow small write ends, and
+     * for as long as a large write is blocked.
      */
     private String hedgeSmallWrite(String firstKey, long byteCount, Supplier<String> write) {
         long startNanos = ticker.read();
@@ -137,7 +150,21 @@ public final class HedgingObjectStore extends ForwardingObjectStore {
                     }
                     return key;
                 },
-                () -> Math.max(startNanos, slowWriteEndNanos.get()) + activeWriteCount.get() * transferNanos);
+                () -> {
+                    if (hasBlockedLargeWrite()) {
+                        slowWriteEndNanos.set(ticker.read());
+                    }
+                    return Math.max(startNanos, slowWriteEndNanos.get()) + activeWriteCount.get() * transferNanos;
+                });
+    }
+
+    /** The time for which a write is paced does not count, so the upload of a base defers no hedge on a healthy link. */
+    private boolean hasBlockedLargeWrite() {
+        return startNanosByLargeWrite.entrySet().stream()
+                .anyMatch(write -> ticker.read()
+                                - write.getValue()
+                                - write.getKey().getReadTime().toNanos()
+                        > MAX_BLOCKED_TIME.toNanos());
     }
 
     /** Socket buffers can hold half of a pack, so they may need as long to drain as the write has taken since {@code startNanos}. */
