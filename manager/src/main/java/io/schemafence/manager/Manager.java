@@ -146,7 +146,6 @@ public final class Manager implements AutoCloseable {
                 agents,
                 liveness,
                 restoreService::checkRestores,
-                backupService,
                 backgroundTasks,
                 retentionService,
                 logController,

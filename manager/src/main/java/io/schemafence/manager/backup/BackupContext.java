@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.continuous.LogRequests;
+import io.schemafence.manager.coverage.LossRecorder;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
 import io.schemafence.protocol.agent.StartAttemptRequest;
@@ -160,6 +161,17 @@ final class BackupContext {
     CompletableFuture<CatalogState> readCatalog() {
         return startCreated.thenCompose(
                 unused -> dependencies.catalog().readAsync(state, dependencies.storeExecutor()));
+    }
+
+    /** Compares {@code root} with the backup or recovery point before this one. */
+    CompletableFuture<LossRecorder.Report> checkLosses(RootManifest root) {
+        // A recovery point has the position of the last record before it.
+        long endPosition = state.getBackup(id).start().position() + (writerId.equals(id) ? 0 : 1);
+        return CompletableFuture.supplyAsync(
+                () -> dependencies
+                        .createLossRecorder()
+                        .checkSource(dependencies.catalog().getCachedState(), root, endPosition),
+                dependencies.storeExecutor());
     }
 
     /** Returns those of {@code keys} that the store has lost, after one round of requests. */

@@ -3,11 +3,9 @@ package io.schemafence.manager.backup;
 import io.schemafence.manager.cluster.AgentClient;
 import io.schemafence.manager.cluster.Cluster;
 import io.schemafence.manager.cluster.ClusterOwnership;
-import io.schemafence.manager.coverage.LossBaseline;
-import io.schemafence.manager.coverage.LossCheck;
+import io.schemafence.manager.coverage.LossRecorder;
 import io.schemafence.manager.eventloop.TaskQueue;
 import io.schemafence.repository.catalog.Catalog;
-import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.schema.SchemaStore;
 import io.schemafence.store.ObjectStore;
 import java.util.concurrent.Executor;
@@ -58,7 +56,7 @@ public record BackupDependencies(
                 new ClusterOwnership(cluster, catalog, store));
     }
 
-    LossCheck createLossCheck(CatalogState state) {
-        return new LossCheck(state, () -> LossBaseline.readBaseline(store, rootManifests::readManifest, state));
+    LossRecorder createLossRecorder() {
+        return new LossRecorder(store, rootManifests::readManifest, schemas);
     }
 }

@@ -226,13 +226,10 @@ public final class BackupLifecycle {
     private void commitBackup(AuditedBackup backup, List<SessionId> sessions, BackupProgress progress) {
         progress.beginStep("commit");
         BackupOutcome outcome = backup.outcome();
+        dependencies.createLossRecorder().recordLosses(catalog, managerId, backup.lossReport());
         new DamageRecorder(dependencies.store(), catalog)
                 .appendCommit(
-                        outcome.createCommit(
-                                dependencies.createLossCheck(catalog.getCachedState()),
-                                managerId,
-                                backup.rootManifest(),
-                                sessions),
+                        outcome.createCommit(backup.lossReport().losses(), managerId, backup.rootManifest(), sessions),
                         backup.confirmed() ? backup.catalogState() : CatalogState.EMPTY);
         progress.beginStep("done");
         LOGGER.info(

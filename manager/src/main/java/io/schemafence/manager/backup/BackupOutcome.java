@@ -1,6 +1,5 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.MissingNode;
@@ -15,6 +14,7 @@ import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupResult;
 import io.schemafence.repository.catalog.BackupStatus;
+import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
@@ -102,7 +102,7 @@ record BackupOutcome(
     }
 
     BackupEvents.BackupCommitted createCommit(
-            LossCheck lossCheck, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
+            DataLosses losses, String managerId, BlobReference rootManifest, List<SessionId> sessions) {
         List<SavedNode> nodes = manifest.getNodesList();
         BackupResult result = new BackupResult(
                 rootManifest,
@@ -121,7 +121,7 @@ record BackupOutcome(
                 nodes.stream().mapToLong(SavedNode::getRepackedBytes).sum(),
                 unrestorableTables,
                 lacksRoles(),
-                lossCheck.findLosses(manifest));
+                losses);
         return new BackupEvents.BackupCommitted(
                 BackupId.parse(manifest.getBackupId()),
                 managerId,

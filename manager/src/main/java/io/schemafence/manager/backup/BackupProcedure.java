@@ -2,6 +2,7 @@ package io.schemafence.manager.backup;
 
 import com.google.common.collect.Sets;
 import io.schemafence.manager.continuous.LogPolicies;
+import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
 import io.schemafence.protocol.format.RoleCopy;
@@ -297,10 +298,7 @@ final class BackupProcedure {
     private boolean needsLossCheck(BackupOutcome outcome) {
         return !context.id.isPoint()
                 && outcome.manifest().hasSchema()
-                && context.dependencies
-                        .createLossCheck(context.dependencies.catalog().getCachedState())
-                        .findLosses(outcome.manifest())
-                        .unchecked();
+                && LossCheck.hasUncheckedRange(outcome.manifest());
     }
 
     /** Returns the selections whose tables are saved. That of a recovery point's series can exceed their union, which globs cannot express. */

@@ -13,6 +13,8 @@ import io.schemafence.manager.operation.Operation;
 import io.schemafence.manager.operation.OperationRunner;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.DataGap;
+import io.schemafence.protocol.format.RingNode;
+import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -26,7 +28,6 @@ import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.coverage.UncountedReplica;
 import java.time.Clock;
 import java.time.Duration;
@@ -152,19 +153,23 @@ public final class BackupService {
                         .toList());
     }
 
-    /** Returns what a backup of the nodes of {@code view} would report, if that may be a loss which is new to {@code check}. */
-    public DataLosses findNewLosses(ClusterView view, LossCheck check) throws InterruptedException {
-        if (view.getStates().stream().noneMatch(check::mayHaveNewLoss)) {
-            return DataLosses.NONE;
-        }
+    /** Returns whether a backup of the nodes of {@code view} would find a loss of data. */
+    private boolean hasNewLoss(ClusterView view, CatalogState state) throws InterruptedException {
         CapturedMetadata metadata = captureMetadata(view);
-        return check.findLosses(
-                view.getStates(),
-                metadata.response().getPlacementHistory(),
-                metadata.streamTables(TableSelection.ALL)
-                        .map(TableDefinition::getKeyspace)
-                        .distinct()
-                        .toList());
+        PlacementHistory placements = metadata.response().getPlacementHistory();
+        RootManifest.Builder root = RootManifest.newBuilder()
+                .setBackupId(BackupId.generate().value())
+                .addAllOwnership(
+                        new CoverageCheck(placements).computeOwnership(metadata.listKeyspaces(TableSelection.ALL)));
+        view.getStates()
+                .forEach(node -> root.addNodes(LossCheck.describeLosses(node)
+                        .setNode(RingNode.newBuilder().setHostId(node.getHostId()))
+                        .addAllDataGaps(SavedReplica.findGaps(node, placements))));
+        return !dependencies
+                .createLossRecorder()
+                .checkSource(state, root.build(), Long.MAX_VALUE)
+                .lost()
+                .isEmpty();
     }
 
     /** Returns whether every node answers, has checked its data, and reports no loss that {@code state} lacks. */
@@ -178,9 +183,7 @@ public final class BackupService {
                             && node.state().getDataGaps().getEpoch() > 0
                             && node.state().getDataGaps().getGapsList().stream()
                                     .noneMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED));
-            return isChecked
-                    && findNewLosses(view, dependencies.createLossCheck(state)).keyspacesByLossId().values().stream()
-                            .allMatch(List::isEmpty);
+            return isChecked && !hasNewLoss(view, state);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;

@@ -58,10 +58,6 @@ public final class BackupWarmUp {
                 .append(
                         ACTOR,
                         backup.outcome()
-                                .createCommit(
-                                        dependencies.createLossCheck(start.getState()),
-                                        ACTOR,
-                                        backup.rootManifest(),
-                                        List.of()));
+                                .createCommit(backup.lossReport().losses(), ACTOR, backup.rootManifest(), List.of()));
     }
 }

@@ -102,12 +102,13 @@ public final class PointLifecycle {
             throw new CatalogRefusalException(
                     Refusal.NOT_RUNNING, "Series " + series.id() + " was closed during recovery point " + context.id);
         }
+        dependencies.createLossRecorder().recordLosses(catalog, managerId, backup.lossReport());
         BackupEntry point = new BackupEntry(
                 context.id,
                 context.parameters.withSelection(outcome.getSelection()),
                 start,
                 createHeader(state),
-                outcome.createCommit(dependencies.createLossCheck(state), managerId, root, List.of())
+                outcome.createCommit(backup.lossReport().losses(), managerId, root, List.of())
                         .result(),
                 outcome.reason(),
                 null);

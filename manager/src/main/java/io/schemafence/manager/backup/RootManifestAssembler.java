@@ -176,7 +176,6 @@ final class RootManifestAssembler {
             root.addNodes(LossCheck.describeLosses(state)
                     .setNode(member == null ? describeFormerMember(state) : describeMember(member))
                     .setManifest(node.reference())
-                    .setRunId(state.getDataGaps().getRunId())
                     .addAllDataGaps(SavedReplica.findGaps(
                             state, fenced.metadata().response().getPlacementHistory()))
                     .addAllDataGaps(pendingFills.findGaps(node.getHostId()))
@@ -244,7 +243,14 @@ final class RootManifestAssembler {
         root.setCoverage(Collections.min(levels))
                 .addAllKeyspaceCoverage(coverageCheck.computeCoverage(
                         allKeyspaces.subList(keyspaces.size(), allKeyspaces.size()), saved))
-                .addAllOwnership(coverageCheck.computeOwnership(allKeyspaces));
+                .addAllOwnership(coverageCheck.computeOwnership(addUnselectedKeyspaces(allKeyspaces)));
+    }
+
+    /** The search for lost data covers the whole cluster, whatever a backup selects. */
+    private List<String> addUnselectedKeyspaces(List<String> selected) {
+        return Stream.concat(selected.stream(), fenced.metadata().listKeyspaces(TableSelection.ALL).stream())
+                .distinct()
+                .toList();
     }
 
     /** Decides which problems of single replicas prevent a restore, and returns the coverage of their tables. */

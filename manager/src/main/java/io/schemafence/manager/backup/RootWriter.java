@@ -1,5 +1,6 @@
 package io.schemafence.manager.backup;
 
+import io.schemafence.manager.coverage.LossRecorder;
 import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.error.AgentException;
 import io.schemafence.protocol.format.BlobReference;
@@ -58,6 +59,7 @@ final class RootWriter {
         context.awaitDurableStart();
         // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
         context.dependencies.suspects().recordSuspects(context.managerId, context.getSuspectObjects());
+        CompletableFuture<LossRecorder.Report> lossReport = context.checkLosses(outcome.manifest());
         BlobReference root = context.awaitResult(CompletableFuture.supplyAsync(
                 () -> context.dependencies.rootManifests().writeManifest(context.writerId, timed.manifest()),
                 context.dependencies.storeExecutor()));
@@ -65,7 +67,7 @@ final class RootWriter {
 
         progress.beginStep("audit");
         audits.forEach(audit -> audit.startAudit(root.getKey()));
-        CompletableFuture<AuditedBackup> checked = checkMetadata(timed, root);
+        CompletableFuture<AuditedBackup> checked = checkMetadata(timed, root, lossReport);
         nodes.awaitAudits();
         AuditedBackup backup = context.awaitResult(checked);
         checkResults(audits, nodes.listAudits(stored));
@@ -83,17 +85,23 @@ final class RootWriter {
 
     /** Repeats the manager's checks of a result of an earlier round. */
     AuditedBackup checkAgain(AuditedBackup backup) throws InterruptedException {
-        return context.awaitResult(checkMetadata(backup.outcome(), backup.rootManifest()));
+        return context.awaitResult(checkMetadata(
+                backup.outcome(), backup.rootManifest(), CompletableFuture.completedFuture(backup.lossReport())));
     }
 
-    private CompletableFuture<AuditedBackup> checkMetadata(BackupOutcome outcome, BlobReference root) {
+    private CompletableFuture<AuditedBackup> checkMetadata(
+            BackupOutcome outcome, BlobReference root, CompletableFuture<LossRecorder.Report> lossReport) {
         Catalog catalog = context.dependencies.catalog();
         CatalogState cached = catalog.getCachedState();
         CompletableFuture<AuditedBackup> withState = context.id.isPoint()
-                ? context.readCatalog().thenApply(state -> new AuditedBackup(outcome, root, state, false))
+                ? context.readCatalog()
+                        .thenCombine(
+                                lossReport, (state, report) -> new AuditedBackup(outcome, root, state, false, report))
                 : CompletableFuture.supplyAsync(
-                        () -> new AuditedBackup(outcome, root, cached, catalog.confirmPredecessor(cached)),
-                        context.dependencies.storeExecutor());
+                                () -> catalog.confirmPredecessor(cached), context.dependencies.storeExecutor())
+                        .thenCombine(
+                                lossReport,
+                                (isConfirmed, report) -> new AuditedBackup(outcome, root, cached, isConfirmed, report));
         List<String> keys = Stream.concat(
                         rootKeys.stream(), RootManifests.getReferencedKeys(outcome.manifest()).stream())
                 .toList();

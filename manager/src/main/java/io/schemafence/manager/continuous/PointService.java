@@ -7,7 +7,6 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
 import io.schemafence.repository.catalog.RecoveryPoints;
@@ -92,17 +91,12 @@ public final class PointService {
             Optional<BackupId> id = takePoint();
             dueTime = Optional.of(time.plus(SeriesRotation.computePointDistance(
                     interval.get(), monotonicClock.get().minus(time))));
-            id.ifPresent(newest -> expireSeries(state -> selectOutsideWindow(state, newest)));
+            id.ifPresent(newest -> expireSeries(
+                    state -> points.excludeBaselines(state, SeriesRotation.selectOutsideWindow(state, newest))));
         }
         return Comparators.min(
                 pollInterval,
                 Comparators.max(Duration.ZERO, dueTime.orElseThrow().minus(monotonicClock.get())));
-    }
-
-    /** The window stops at a data loss until a backup has recorded it, which protects the points from before it. */
-    private List<SessionId> selectOutsideWindow(CatalogState state, BackupId newestPoint) {
-        List<SessionId> ids = SeriesRotation.selectOutsideWindow(state, newestPoint);
-        return ids.isEmpty() || new LossPoints(store, state).hasUnrecordedLoss(newestPoint) ? List.of() : ids;
     }
 
     /** Returns whether the open series has an unseen point that sorts after this manager's last. So of two simultaneous managers, one goes on. */

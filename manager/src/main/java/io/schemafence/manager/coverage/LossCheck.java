@@ -1,58 +1,88 @@
 package io.schemafence.manager.coverage;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.schemafence.manager.coverage.RangeIntegrity.Evidence;
+import io.schemafence.manager.coverage.RangeIntegrity.Replica;
+import io.schemafence.protocol.format.ClosedGaps;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.format.DataGapReport;
 import io.schemafence.protocol.format.KeyspaceOwnership;
 import io.schemafence.protocol.format.NodeRanges;
-import io.schemafence.protocol.format.RingNode;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TokenRange;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.NodeState;
-import io.schemafence.protocol.plugin.PlacementHistory;
-import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
-import io.schemafence.repository.catalog.BackupEntry;
-import io.schemafence.repository.catalog.BackupHistory;
-import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.DataLosses;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the nodes of a backup that have lost data in a range of which no other replica is intact. */
+/** Compares the nodes of a backup or recovery point with those of an earlier one. docs/retention.md has the rule. */
 public final class LossCheck {
-    private final CatalogState state;
-    private final BackupHistory history;
-    private final Supplier<LossBaseline> baselineReader;
+    private static final Set<DataGap.Cause> LOSS_CAUSES = Set.of(
+            DataGap.Cause.FILES_LOST,
+            DataGap.Cause.DISK_ROLLED_BACK,
+            DataGap.Cause.UNSYNCED_WRITES_LOST,
+            DataGap.Cause.REPLACED_NODE,
+            DataGap.Cause.NODE_REMOVED,
+            DataGap.Cause.JOINED_WITHOUT_STREAMING,
+            DataGap.Cause.REPLICATION_CHANGED,
+            DataGap.Cause.INHERITED);
 
-    /** Prepares a comparison with the backups of {@code state}. Calls {@code baselineReader} only if a node may have a new loss. */
-    public LossCheck(CatalogState state, Supplier<LossBaseline> baselineReader) {
-        this.state = state;
-        this.baselineReader = baselineReader;
-        history = new BackupHistory(state);
+    /** Thousands of keyspaces share a few of these. */
+    private record Query(
+            List<NodeRanges> replicas, Map<ByteString, List<TokenRange>> gaps, boolean isRoles, boolean isDropped) {}
+
+    private final Map<ByteString, SavedNode> nodes;
+    private final Set<ByteString> missingHosts;
+    private final Set<String> knownIds;
+    private final Optional<RootManifest> earlier;
+    private final Map<String, List<NodeRanges>> replicasByKeyspace;
+    private final Map<String, List<NodeRanges>> earlierReplicasByKeyspace;
+    private final Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = new HashMap<>();
+    private final Map<Query, RangeIntegrity> results = new HashMap<>();
+
+    /**
+     * @param knownIds the IDs that the earlier source has accounted for
+     * @param earlier its root manifest, unless that is lost or of another cluster
+     */
+    LossCheck(RootManifest root, Set<String> knownIds, Optional<RootManifest> earlier) {
+        nodes = Maps.uniqueIndex(root.getNodesList(), node -> node.getNode().getHostId());
+        missingHosts = root.getMissingNodesList().stream()
+                .map(node -> node.getNode().getHostId())
+                .collect(Collectors.toSet());
+        this.knownIds = knownIds;
+        this.earlier = earlier;
+        replicasByKeyspace = indexReplicas(root);
+        earlierReplicasByKeyspace = earlier.map(LossCheck::indexReplicas).orElse(Map.of());
+        for (SavedNode node : root.getNodesList()) {
+            addGaps(node, node.getDataGapsList());
+            node.getClosedGapsList().stream()
+                    .filter(closed -> isNew(closed.getId()))
+                    .forEach(closed -> addGaps(node, closed.getGapsList()));
+        }
     }
 
-    /** Returns what {@link #findLosses} needs of a node, except for its identity and its open gaps. */
+    /** Returns what the rule needs of a node, except for its identity and its open gaps. */
     public static SavedNode.Builder describeLosses(NodeState node) {
         DataGapReport report = node.getDataGaps();
         return SavedNode.newBuilder()
+                .setRunId(report.getRunId())
                 .setLossId(report.getLossId())
                 .setDiskUnchecked(node.hasDataGaps() && report.getEpoch() == 0)
                 .addAllInheritedLossIds(report.getInheritedLossIdsList())
@@ -61,309 +91,154 @@ public final class LossCheck {
                 .setRequiresAuthentication(node.getRequiresAuthentication());
     }
 
-    /** Returns false if the newest backups know all losses of {@code node}. */
-    public boolean mayHaveNewLoss(NodeState node) {
-        SavedNode described = describeLosses(node).build();
-        return hasMovedRoles(described) || hasNewLossId(described);
-    }
-
-    private boolean hasNewLossId(SavedNode node) {
-        return Stream.concat(Stream.of(node.getLossId()), node.getInheritedLossIdsList().stream())
-                .filter(lossId -> lossId != 0)
-                .anyMatch(lossId -> history.listLastBeforeLoss(TableSet.ALL_TABLES).stream()
-                        .anyMatch(backup -> !listsId(backup, lossId)));
-    }
-
-    /** Returns the losses that a backup of {@code keyspaces} on {@code nodes} would report. */
-    public DataLosses findLosses(List<NodeState> nodes, PlacementHistory placements, List<String> keyspaces) {
-        RootManifest.Builder root =
-                RootManifest.newBuilder().addAllOwnership(new CoverageCheck(placements).computeOwnership(keyspaces));
-        nodes.forEach(node -> root.addNodes(describeLosses(node)
-                .setNode(RingNode.newBuilder().setHostId(node.getHostId()))
-                .addAllDataGaps(SavedReplica.findGaps(node, placements))));
-        return findLosses(root.build());
-    }
-
-    /** Includes the selected keyspaces that were dropped since their last backup, which may be the last with their rows. */
-    public DataLosses findLosses(RootManifest root) {
-        if (root.getNodesList().stream().noneMatch(node -> node.getDiskUnchecked() || hasNewLossId(node))) {
-            return findLossesInOwnership(root);
+    /** Returns whether some range has a saved replica, and only one that has not ended its checks can be intact. */
+    public static boolean hasUncheckedRange(RootManifest root) {
+        if (root.getNodesList().stream().allMatch(node -> node.getDataGapsCount() == 0)) {
+            return false;
         }
-        LossBaseline baseline = baselineReader.get();
-        TableSet selected = TableSet.of(new TableSelection(root.getIncludesList(), root.getExcludesList()));
-        Predicate<String> isSelected = keyspace -> selected.mayOverlap(TableSet.of(keyspace + ".*"));
-        DataLosses losses = findLossesInOwnership(addDroppedKeyspaces(root, baseline.ownership(), isSelected));
-        // Only points know a keyspace that is newer than the last backup, or the replicas that it had before it was
-        // created again.
-        Map<String, List<String>> keyspacesByLossId = new TreeMap<>(losses.keyspacesByLossId());
-        keyspacesByLossId.replaceAll((lossId, keyspaces) -> Stream.concat(
-                        keyspaces.stream(),
-                        baseline.pointLosses().keyspacesByLossId().getOrDefault(lossId, List.of()).stream()
-                                .filter(isSelected))
-                .distinct()
-                .toList());
-        return new DataLosses(keyspacesByLossId, losses.unchecked(), losses.uncheckedKeyspaces());
+        LossCheck check = new LossCheck(root, collectIds(listIds(root).values()), Optional.empty());
+        return listKeyspaces(root).stream()
+                .anyMatch(
+                        keyspace -> check.checkKeyspace(keyspace, name -> false).unchecked());
     }
 
-    private RootManifest addDroppedKeyspaces(
-            RootManifest root, List<KeyspaceOwnership> earlierOwnership, Predicate<String> isSelected) {
-        Set<String> liveKeyspaces = root.getOwnershipList().stream()
-                .flatMap(ownership -> ownership.getKeyspacesList().stream())
-                .collect(Collectors.toSet());
-        RootManifest.Builder extended = root.toBuilder();
-        for (KeyspaceOwnership earlier : earlierOwnership) {
-            List<String> dropped = earlier.getKeyspacesList().stream()
-                    .filter(keyspace -> !liveKeyspaces.contains(keyspace) && isSelected.test(keyspace))
-                    .toList();
-            if (!dropped.isEmpty()) {
-                extended.addOwnership(earlier.toBuilder().clearKeyspaces().addAllKeyspaces(dropped));
-                extended.getNodesBuilderList().forEach(node -> addGapOfNewLoss(node, earlier, dropped));
-            }
-        }
-        return extended.build();
-    }
-
-    /** A node that finds its loss after a drop has no gap in the dropped keyspace, so its new loss ID stands for one. */
-    private void addGapOfNewLoss(SavedNode.Builder node, KeyspaceOwnership ownership, List<String> droppedKeyspaces) {
-        List<String> keyspaces = droppedKeyspaces.stream()
-                .filter(keyspace -> node.getLossId() != 0 && isUnrecorded(node.getLossId(), keyspace))
-                .toList();
-        ownership.getNodesList().stream()
-                .filter(replica -> replica.getHostId().equals(node.getNode().getHostId()))
-                .forEach(replica -> node.addDataGapsBuilder()
-                        .setCause(DataGap.Cause.FILES_LOST)
-                        .addAllKeyspaces(keyspaces)
-                        .addAllRanges(replica.getRangesList()));
-    }
-
-    private DataLosses findLossesInOwnership(RootManifest root) {
-        Map<String, List<String>> keyspacesByLossId = new TreeMap<>();
-        root.getNodesList().stream().filter(this::hasMovedRoles).mapToLong(SavedNode::getRoleLossEpoch).max().stream()
-                .filter(epoch -> hasUnreplicatedRoles(root))
-                .forEach(epoch -> keyspacesByLossId.put(formatId(epoch), List.of(SystemKeyspaces.AUTH)));
-        List<SavedNode> nodes = root.getNodesList().stream()
-                .filter(node -> node.getLossId() != 0
-                        || node.getInheritedLossIdsCount() > 0
-                        || node.getClosedGapsCount() > 0
-                        || isUnchecked(node))
-                .toList();
-        if (nodes.isEmpty()) {
-            return new DataLosses(keyspacesByLossId, false);
-        }
-        Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = indexGaps(root);
-        Map<ByteString, List<String>> keyspacesByHost =
-                indexKeyspaces(root, gapsByKeyspace, LossCheck::findUnprotectedHosts);
-        Set<ByteString> checkedHosts = root.getNodesList().stream()
-                .filter(node -> !isUnchecked(node))
-                .map(node -> node.getNode().getHostId())
-                .collect(Collectors.toSet());
-        Set<String> uncheckedKeyspaces = new TreeSet<>();
-        indexKeyspaces(root, gapsByKeyspace, (ownership, gaps) -> findUndecidedHosts(ownership, gaps, checkedHosts))
-                .values()
-                .forEach(uncheckedKeyspaces::addAll);
-        indexKeyspaces(root, Map.of(), (ownership, gaps) -> findHostsWithoutCheckedDisk(ownership, root))
-                .values()
-                .forEach(uncheckedKeyspaces::addAll);
-        for (SavedNode node : nodes) {
-            List<String> keyspaces = keyspacesByHost.getOrDefault(node.getNode().getHostId(), List.of());
-            if (isUnchecked(node)) {
-                uncheckedKeyspaces.addAll(keyspaces);
-            }
-            node.getClosedGapsList().forEach(closed -> keyspacesByLossId.put(formatId(closed.getId()), List.of()));
-            if (node.getLossId() != 0) {
-                keyspacesByLossId.put(formatId(node.getLossId()), keyspaces);
-            }
-        }
-        if (nodes.stream().anyMatch(node -> node.getInheritedLossIdsCount() > 0)) {
-            addInheritedLosses(
-                    keyspacesByLossId,
-                    nodes,
-                    indexKeyspaces(root, gapsByKeyspace, LossCheck::findUnprotectedReceivers));
-        }
-        return new DataLosses(keyspacesByLossId, !uncheckedKeyspaces.isEmpty(), List.copyOf(uncheckedKeyspaces));
-    }
-
-    /** Several nodes can have inherited one ID. */
-    private static void addInheritedLosses(
-            Map<String, List<String>> keyspacesByLossId,
-            List<SavedNode> nodes,
-            Map<ByteString, List<String>> keyspacesByHost) {
-        for (SavedNode node : nodes) {
-            for (long lossId : node.getInheritedLossIdsList()) {
-                keyspacesByLossId.merge(
-                        formatId(lossId),
-                        keyspacesByHost.getOrDefault(node.getNode().getHostId(), List.of()),
-                        (known, added) -> Stream.concat(known.stream(), added.stream())
-                                .distinct()
-                                .toList());
-            }
-        }
-    }
-
-    /** Returns the sole replicas, and those of a range without an intact one. In a shared range, an inherited loss leaves a gap. */
-    private static Set<ByteString> findUnprotectedReceivers(
-            KeyspaceOwnership ownership, Map<ByteString, List<TokenRange>> gapsByHost) {
-        RangeSet<Long> intact = TreeRangeSet.create();
-        ownership.getNodesList().forEach(node -> intact.addAll(computeIntactRanges(node, gapsByHost)));
-        Set<ByteString> soleReplicas = findUnprotectedHosts(ownership, Map.of());
-        return ownership.getNodesList().stream()
-                .filter(node -> soleReplicas.contains(node.getHostId())
-                        || !intact.enclosesAll(TokenRanges.toRangeSet(node.getRangesList())))
-                .map(NodeRanges::getHostId)
-                .collect(Collectors.toSet());
-    }
-
-    /** Epochs compare only within one cluster, so a former owner's backups are ignored. */
-    private boolean hasMovedRoles(SavedNode node) {
-        return node.getRequiresAuthentication()
-                && history.findNewest(backup -> hasCheckedKeyspace(backup, SystemKeyspaces.AUTH))
-                        .filter(backup -> backup.parameters().requestEpoch().value() < node.getRoleLossEpoch())
-                        .filter(backup -> !state.precedesOwner(backup))
-                        .isPresent();
-    }
-
-    private static boolean hasUnreplicatedRoles(RootManifest root) {
-        return root.getOwnershipList().stream()
-                .anyMatch(ownership -> ownership.getKeyspacesList().contains(SystemKeyspaces.AUTH)
-                        && !findUnprotectedHosts(ownership, Map.of()).isEmpty());
-    }
-
-    private static boolean hasCheckedKeyspace(BackupEntry backup, String keyspace) {
-        return backup.isCommitted()
-                && !backup.requireResult().losses().unchecked()
-                && backup.getRestorableTables().mayOverlap(TableSet.of(keyspace + ".*"));
-    }
-
-    private static boolean listsId(BackupEntry backup, long id) {
-        return backup.requireResult().losses().keyspacesByLossId().containsKey(formatId(id));
-    }
-
-    private static String formatId(long id) {
-        return HexFormat.of().toHexDigits(id);
-    }
-
-    private static boolean isUnchecked(SavedNode node) {
-        return node.getDataGapsList().stream().anyMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED);
-    }
-
-    /** Returns, by host ID, the keyspaces of users or of roles in use for which {@code hostSelector} returns the node. */
-    private static Map<ByteString, List<String>> indexKeyspaces(
-            RootManifest root,
-            Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
-            BiFunction<KeyspaceOwnership, Map<ByteString, List<TokenRange>>, Set<ByteString>> hostSelector) {
+    /** Returns the user keyspaces of {@code root}, and system_auth if clients must log in. */
+    static Set<String> listKeyspaces(RootManifest root) {
         boolean usesRoles = root.getNodesList().stream().anyMatch(SavedNode::getRequiresAuthentication);
-        Map<ByteString, List<String>> keyspacesByHost = new HashMap<>();
-        for (KeyspaceOwnership ownership : root.getOwnershipList()) {
-            Map<Map<ByteString, List<TokenRange>>, Set<ByteString>> hostsByGaps = new HashMap<>();
-            for (String keyspace : ownership.getKeyspacesList()) {
-                if (!SystemKeyspaces.contains(keyspace) || (usesRoles && keyspace.equals(SystemKeyspaces.AUTH))) {
-                    hostsByGaps
-                            .computeIfAbsent(
-                                    gapsByKeyspace.getOrDefault(keyspace, Map.of()),
-                                    gaps -> hostSelector.apply(ownership, gaps))
-                            .forEach(host -> keyspacesByHost
-                                    .computeIfAbsent(host, key -> new ArrayList<>())
-                                    .add(keyspace));
-                }
+        return root.getOwnershipList().stream()
+                .flatMap(ownership -> ownership.getKeyspacesList().stream())
+                .filter(name -> !SystemKeyspaces.contains(name) || (usesRoles && name.equals(SystemKeyspaces.AUTH)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the IDs of the nodes that have any. */
+    static Map<HostId, List<String>> listIds(RootManifest root) {
+        Map<HostId, List<String>> idsByHost = new TreeMap<>();
+        for (SavedNode node : root.getNodesList()) {
+            List<String> ids = Streams.concat(
+                            Stream.of(node.getLossId(), node.getRoleLossEpoch()),
+                            node.getInheritedLossIdsList().stream(),
+                            node.getClosedGapsList().stream().map(ClosedGaps::getId))
+                    .filter(id -> id != 0)
+                    .map(LossCheck::formatId)
+                    .toList();
+            if (!ids.isEmpty()) {
+                idsByHost.put(HostId.fromBytes(node.getNode().getHostId()), ids);
             }
         }
-        return keyspacesByHost;
+        return idsByHost;
     }
 
-    /** Includes the gaps that were closed since the keyspace's last backup, because a repair among empty replicas closes them too. */
-    private Map<String, Map<ByteString, List<TokenRange>>> indexGaps(RootManifest root) {
-        Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace = new HashMap<>();
-        for (SavedNode node : root.getNodesList()) {
-            addGaps(gapsByKeyspace, node, node.getDataGapsList(), keyspace -> true);
-            node.getClosedGapsList()
-                    .forEach(closed -> addGaps(
-                            gapsByKeyspace,
-                            node,
-                            closed.getGapsList(),
-                            keyspace -> isUnrecorded(closed.getId(), keyspace)));
+    static Set<String> collectIds(Collection<List<String>> ids) {
+        return ids.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    static boolean isChecked(SavedNode node) {
+        return getEvidence(node) == Evidence.ALL;
+    }
+
+    /**
+     * Checks the present replicas of {@code keyspace}. A dropped table has no gaps to show a loss, so for it the earlier
+     * replicas are checked too.
+     *
+     * @param hasDroppedTable whether a table of the earlier source is gone from a keyspace. Called only if that decides
+     */
+    RangeIntegrity checkKeyspace(String keyspace, Predicate<String> hasDroppedTable) {
+        RangeIntegrity present = checkReplicas(keyspace, replicasByKeyspace, false);
+        RangeIntegrity withDropped = present.combineWith(checkReplicas(keyspace, earlierReplicasByKeyspace, true));
+        return withDropped.equals(present)
+                        || (replicasByKeyspace.containsKey(keyspace) && !hasDroppedTable.test(keyspace))
+                ? present
+                : withDropped;
+    }
+
+    private RangeIntegrity checkReplicas(String keyspace, Map<String, List<NodeRanges>> replicas, boolean isDropped) {
+        return results.computeIfAbsent(
+                new Query(
+                        replicas.getOrDefault(keyspace, List.of()),
+                        gapsByKeyspace.getOrDefault(keyspace, Map.of()),
+                        keyspace.equals(SystemKeyspaces.AUTH),
+                        isDropped),
+                query -> RangeIntegrity.checkRanges(query.replicas().stream()
+                        .map(replica -> describeReplica(replica, query))
+                        .toList()));
+    }
+
+    private Replica describeReplica(NodeRanges replica, Query query) {
+        ImmutableRangeSet<Long> ranges = TokenRanges.toRangeSet(replica.getRangesList());
+        SavedNode node = nodes.get(replica.getHostId());
+        if (node == null) {
+            // The loss of a node that has left the ring shows only in the IDs of its successors.
+            return query.isDropped() && !missingHosts.contains(replica.getHostId())
+                    ? new Replica(
+                            ranges,
+                            Evidence.ALL,
+                            ranges,
+                            nodes.values().stream().anyMatch(this::hasNewLoss),
+                            false)
+                    : new Replica(ranges, Evidence.UNSAVED, ImmutableRangeSet.of(), false, false);
         }
-        return gapsByKeyspace;
+        boolean hasOwnLoss = isNew(node.getLossId());
+        // A plugin that starts after a drop opens no gap in that table. One that sees the drop reports the gap as
+        // closed.
+        boolean hasUnreportedGap = query.isDropped() && hasOwnLoss && hasRestarted(node);
+        return new Replica(
+                ranges,
+                getEvidence(node),
+                hasUnreportedGap
+                        ? ranges
+                        : TokenRanges.toRangeSet(query.gaps().getOrDefault(replica.getHostId(), List.of())),
+                hasOwnLoss,
+                hasInheritedLoss(node) || (query.isRoles() && earlier.isPresent() && isNew(node.getRoleLossEpoch())));
     }
 
-    private boolean isUnrecorded(long id, String keyspace) {
-        return history.findNewest(backup -> hasCheckedKeyspace(backup, keyspace) && listsId(backup, id))
-                .isEmpty();
+    private boolean hasRestarted(SavedNode node) {
+        return earlier.orElseThrow().getNodesList().stream()
+                .noneMatch(saved ->
+                        saved.getNode().getHostId().equals(node.getNode().getHostId())
+                                && saved.getRunId() == node.getRunId());
     }
 
-    private static void addGaps(
-            Map<String, Map<ByteString, List<TokenRange>>> gapsByKeyspace,
-            SavedNode node,
-            List<DataGap> gaps,
-            Predicate<String> keyspaceFilter) {
+    private boolean hasNewLoss(SavedNode node) {
+        return isNew(node.getLossId()) || hasInheritedLoss(node);
+    }
+
+    private boolean hasInheritedLoss(SavedNode node) {
+        return node.getInheritedLossIdsList().stream().anyMatch(this::isNew);
+    }
+
+    private boolean isNew(long id) {
+        return id != 0 && !knownIds.contains(formatId(id));
+    }
+
+    private void addGaps(SavedNode node, List<DataGap> gaps) {
         gaps.stream()
-                .filter(gap -> DataLosses.LOSS_CAUSES.contains(gap.getCause()))
-                .forEach(gap -> gap.getKeyspacesList().stream()
-                        .filter(keyspaceFilter)
+                .filter(gap -> LOSS_CAUSES.contains(gap.getCause()))
+                .forEach(gap -> gap.getKeyspacesList()
                         .forEach(keyspace -> gapsByKeyspace
                                 .computeIfAbsent(keyspace, key -> new HashMap<>())
                                 .computeIfAbsent(node.getNode().getHostId(), key -> new ArrayList<>())
                                 .addAll(gap.getRangesList())));
     }
 
-    /** Returns the nodes with a gap for which only replicas outside {@code checkedHosts} can compensate. */
-    private static Set<ByteString> findUndecidedHosts(
-            KeyspaceOwnership ownership, Map<ByteString, List<TokenRange>> gapsByHost, Set<ByteString> checkedHosts) {
-        RangeSet<Long> undecided = TreeRangeSet.create();
-        RangeSet<Long> intact = TreeRangeSet.create();
-        for (NodeRanges node : ownership.getNodesList()) {
-            (checkedHosts.contains(node.getHostId()) ? intact : undecided)
-                    .addAll(computeIntactRanges(node, gapsByHost));
+    private static Evidence getEvidence(SavedNode node) {
+        if (node.getDiskUnchecked()) {
+            return Evidence.NONE;
         }
-        undecided.removeAll(intact);
-        return gapsByHost.entrySet().stream()
-                .filter(gaps -> !TokenRanges.toRangeSet(gaps.getValue())
-                        .intersection(undecided)
-                        .isEmpty())
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+        return node.getDataGapsList().stream().anyMatch(gap -> gap.getCause() == DataGap.Cause.UNCHECKED)
+                ? Evidence.DISK
+                : Evidence.ALL;
     }
 
-    /** Returns the saved replicas of the ranges in which none of them had checked its disk, as after a restart of all. */
-    private static Set<ByteString> findHostsWithoutCheckedDisk(KeyspaceOwnership ownership, RootManifest root) {
-        Map<Boolean, Set<ByteString>> hostsByUncheckedDisk = root.getNodesList().stream()
-                .collect(Collectors.partitioningBy(
-                        SavedNode::getDiskUnchecked,
-                        Collectors.mapping(node -> node.getNode().getHostId(), Collectors.toSet())));
-        RangeSet<Long> checked = TreeRangeSet.create();
-        ownership.getNodesList().stream()
-                .filter(node ->
-                        hostsByUncheckedDisk.getOrDefault(false, Set.of()).contains(node.getHostId()))
-                .forEach(node -> checked.addAll(TokenRanges.toRangeSet(node.getRangesList())));
-        return ownership.getNodesList().stream()
-                .filter(node ->
-                        hostsByUncheckedDisk.getOrDefault(true, Set.of()).contains(node.getHostId())
-                                && !checked.enclosesAll(TokenRanges.toRangeSet(node.getRangesList())))
-                .map(NodeRanges::getHostId)
-                .collect(Collectors.toSet());
-    }
-
-    private static ImmutableRangeSet<Long> computeIntactRanges(
-            NodeRanges node, Map<ByteString, List<TokenRange>> gapsByHost) {
-        return TokenRanges.toRangeSet(node.getRangesList())
-                .difference(TokenRanges.toRangeSet(gapsByHost.getOrDefault(node.getHostId(), List.of())));
-    }
-
-    private static Set<ByteString> findUnprotectedHosts(
-            KeyspaceOwnership ownership, Map<ByteString, List<TokenRange>> gapsByHost) {
-        Map<ByteString, ImmutableRangeSet<Long>> intactByHost = new HashMap<>();
-        RangeSet<Long> withOneReplica = TreeRangeSet.create();
-        RangeSet<Long> withTwoReplicas = TreeRangeSet.create();
-        for (NodeRanges node : ownership.getNodesList()) {
-            ImmutableRangeSet<Long> intact = computeIntactRanges(node, gapsByHost);
-            intactByHost.put(node.getHostId(), intact);
-            intact.asRanges().forEach(range -> withTwoReplicas.addAll(withOneReplica.subRangeSet(range)));
-            withOneReplica.addAll(intact);
+    private static Map<String, List<NodeRanges>> indexReplicas(RootManifest root) {
+        Map<String, List<NodeRanges>> replicas = new HashMap<>();
+        for (KeyspaceOwnership ownership : root.getOwnershipList()) {
+            ownership.getKeyspacesList().forEach(keyspace -> replicas.put(keyspace, ownership.getNodesList()));
         }
-        return ownership.getNodesList().stream()
-                .filter(node -> !withTwoReplicas.enclosesAll(
-                                intactByHost.getOrDefault(node.getHostId(), ImmutableRangeSet.of()))
-                        || !withOneReplica.enclosesAll(TokenRanges.toRangeSet(node.getRangesList())))
-                .map(NodeRanges::getHostId)
-                .collect(Collectors.toSet());
+        return replicas;
+    }
+
+    private static String formatId(long id) {
+        return HexFormat.of().toHexDigits(id);
     }
 }

@@ -23,7 +23,6 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
@@ -78,9 +77,7 @@ final class RecoveryCheck {
                         .flatMap(adoption -> state.findBackup(adoption.backupId()).stream())
                         .toList();
         Optional<BackupEntry> point = pending.isEmpty()
-                ? new LossPoints(dependencies.store(), state)
-                        .findRecoverySource()
-                        .filter(this::isOfRestoredCluster)
+                ? points.findNewestPoint(state).filter(this::isOfRestoredCluster)
                 : pending.stream()
                         .flatMap(adoption -> Stream.ofNullable(adoption.pointId()))
                         .findAny()

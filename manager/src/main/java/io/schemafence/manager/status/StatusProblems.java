@@ -19,11 +19,9 @@ import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogFaultException;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.RestoreEntry;
 import io.schemafence.repository.catalog.WriterAuthorization;
-import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.StoreException;
 import java.time.Duration;
@@ -244,38 +242,12 @@ final class StatusProblems {
         }
     }
 
-    void checkRecovery(RecoveryState recovery, List<LossPoints.Loss> losses) {
-        for (RecoveryState.Adoption adoption : recovery.listPendingAdoptions()) {
-            addProblem(
-                    "recovery_pending",
-                    "This cluster has adopted the repository without restoring all tables. "
-                            + adoption.describeSources(),
-                    "Run `schemafence restore " + Objects.requireNonNullElse(adoption.pointId(), adoption.backupId())
-                            + " --roles` first, with --replace if clients have written to its tables"
-                            + (adoption.pointId() == null
-                                    ? ""
-                                    : ", and restore any table that the point omits from the backup")
-                            + "; after a restore in parts or from an older source, run `schemafence repository adopt` again; if its data is not needed, run `schemafence release "
-                            + adoption.backupId() + "`");
-        }
-        losses.forEach(this::addLoss);
+    void checkAdoptions(RecoveryState recovery) {
+        problems.addAll(RecoveryProblems.describeAdoptions(recovery));
     }
 
-    private void addLoss(LossPoints.Loss loss) {
-        addProblem(
-                "data_lost",
-                "A node has lost data in ranges that have no other intact replica. Backup " + loss.backupId()
-                        + (loss.recorded() ? " is held, because it" : "")
-                        + " may be the last with those rows of the keyspaces " + String.join(", ", loss.keyspaces())
-                        + (loss.pointId() == null
-                                ? ""
-                                : ". The recovery points that follow it are kept; the last before the loss is "
-                                        + loss.pointId()),
-                (loss.recorded() ? "" : "Run `schemafence backup`, which holds that backup. ")
-                        + "Restore what is missing with `schemafence restore " + loss.getNewestSource()
-                        + " --include 'KEYSPACE.*'` and --rename or --replace"
-                        + (loss.keyspaces().contains(SystemKeyspaces.AUTH) ? ", or --roles for system_auth" : "")
-                        + ", then run `schemafence release " + loss.backupId() + "`");
+    void checkLosses(RecoveryState recovery) {
+        recovery.losses().forEach(loss -> problems.add(RecoveryProblems.describeLoss(loss)));
     }
 
     void checkTables(List<SystemStatus.OutdatedTable> tables) {

@@ -2,7 +2,6 @@ package io.schemafence.manager.status;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
-import io.schemafence.manager.backup.BackupService;
 import io.schemafence.manager.backup.RootManifestCache;
 import io.schemafence.manager.certificate.CertificateAuthority;
 import io.schemafence.manager.cluster.Cluster;
@@ -13,8 +12,6 @@ import io.schemafence.manager.cluster.GrpcAgentClient;
 import io.schemafence.manager.continuous.ContinuousStatus;
 import io.schemafence.manager.continuous.LogController;
 import io.schemafence.manager.continuous.LogPolicies;
-import io.schemafence.manager.coverage.LossBaseline;
-import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.operation.ManagerLiveness;
 import io.schemafence.manager.restore.RestoreHealth;
 import io.schemafence.manager.schedule.RetentionService;
@@ -35,8 +32,6 @@ import io.schemafence.repository.backup.RecoveryWindow;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.ClusterIdentity;
 import io.schemafence.repository.catalog.ClusterMatch;
-import io.schemafence.repository.catalog.DataLosses;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.WriterAuthorization;
 import io.schemafence.repository.repair.RepositoryMonitor;
@@ -91,7 +86,7 @@ public final class StatusService {
     private final GrpcAgentClient agents;
     private final ManagerLiveness liveness;
     private final RestoreCheck restoreCheck;
-    private final BackupService backups;
+
     private final SavedTableCache savedTables;
     private final BackgroundTasks backgroundTasks;
     private final RetentionService retention;
@@ -108,7 +103,6 @@ public final class StatusService {
             GrpcAgentClient agents,
             ManagerLiveness liveness,
             RestoreCheck restoreCheck,
-            BackupService backups,
             BackgroundTasks backgroundTasks,
             RetentionService retention,
             LogController logController,
@@ -122,7 +116,7 @@ public final class StatusService {
         this.agents = agents;
         this.liveness = liveness;
         this.restoreCheck = restoreCheck;
-        this.backups = backups;
+
         savedTables = new SavedTableCache(repository.getStore());
         this.backgroundTasks = backgroundTasks;
         this.retention = retention;
@@ -153,8 +147,9 @@ public final class StatusService {
                 .map(node -> describeNode(node, ownState))
                 .toList();
         CmsStatus cms = describeCms(nodes);
-        problems.checkRecovery(
-                ownState.recovery(), listLosses(view, ownState, state.map(current -> storeCalls), problems));
+        problems.checkAdoptions(ownState.recovery());
+        // A cluster that replaces the owner must not restore a source from after a loss either.
+        problems.checkLosses(knownState.recovery());
         problems.checkNodes(nodes, cms);
         problems.checkManagers(managers);
         List<NodeState> nodeStates = view.map(ClusterView::getStates).orElse(List.of());
@@ -229,45 +224,6 @@ public final class StatusService {
             problems.addRepositoryFailure(e);
         }
         return new StoredFacts(state, managers, window, results, staleTables);
-    }
-
-    private List<LossPoints.Loss> listLosses(
-            Optional<ClusterView> view,
-            CatalogState state,
-            Optional<TimedStoreCalls> storeCalls,
-            StatusProblems problems)
-            throws InterruptedException {
-        DataLosses reported = DataLosses.NONE;
-        try {
-            if (view.isPresent()) {
-                reported = backups.findNewLosses(
-                        view.get(),
-                        new LossCheck(
-                                state,
-                                () -> tryStoreCall(
-                                                storeCalls,
-                                                () -> LossBaseline.readBaseline(
-                                                        repository.getStore(), rootManifests::readManifest, state))
-                                        .orElse(LossBaseline.NONE)));
-            }
-        } catch (ClusterUnavailableException e) {
-            problems.addClusterFailure(e);
-        }
-        LossPoints points = new LossPoints(repository.getStore(), state);
-        List<LossPoints.Loss> losses = points.listLosses(reported).stream()
-                .map(loss -> tryStoreCall(storeCalls, () -> points.addLastPoint(loss))
-                        .orElse(loss))
-                .toList();
-        boolean hasAllStates = view.filter(known -> known.nodes().stream().allMatch(node -> node.state() != null))
-                .isPresent();
-        if (hasAllStates || !losses.stream().allMatch(LossPoints.Loss::recorded)) {
-            return losses;
-        }
-        // A node that does not answer may have reported its loss to the newest point.
-        return Stream.concat(
-                        losses.stream(),
-                        tryStoreCall(storeCalls, points::listUnrecordedLosses).orElse(List.of()).stream())
-                .toList();
     }
 
     private RepositoryStatus describeRepository(

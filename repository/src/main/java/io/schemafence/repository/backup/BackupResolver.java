@@ -10,8 +10,8 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.RecordedLoss;
 import io.schemafence.repository.catalog.RecoveryPoints;
 import io.schemafence.repository.catalog.RecoveryState;
 import io.schemafence.repository.catalog.Refusal;
@@ -97,23 +97,27 @@ public final class BackupResolver {
         ResolvedBackup resolved = lacksObjects.test(newest.backup())
                 ? skipPartialCopies(store, state, newest, selection, lacksObjects)
                 : newest;
-        LossPoints lossPoints = new LossPoints(store, state);
         Predicate<String> isRequested = keyspace -> SystemKeyspaces.contains(keyspace)
                 ? restoresRoles && keyspace.equals(SystemKeyspaces.AUTH)
                 : TableSet.of(selection).mayOverlap(TableSet.of(keyspace + ".*"));
-        List<LossPoints.Loss> losses = lossPoints.listLossesBefore(resolved.backup(), isRequested);
+        List<RecordedLoss> losses = state.recovery().losses().stream()
+                .filter(loss -> loss.keyspaces().stream().anyMatch(isRequested)
+                        && loss.precedesSource(state, resolved.backup()))
+                .toList();
         if (!losses.isEmpty()) {
             throw new CatalogRefusalException(
                     Refusal.AMBIGUOUS_LATEST,
                     name + " is " + resolved.backup().id() + ", which follows a loss of data. The last from before it: "
                             + losses.stream()
-                                    .map(loss -> loss.getNewestSource() + " for " + String.join(", ", loss.keyspaces()))
+                                    .map(loss -> loss.getSourceId() + " for " + String.join(", ", loss.keyspaces()))
                                     .collect(Collectors.joining("; "))
                             + ". Name one by its ID");
         }
         if (resolved.backup().requireResult().losses().hasUncheckedKeyspace(isRequested)) {
             Optional<BackupEntry> checked = resolved.backup().id().isPoint()
-                    ? lossPoints.findNewestCheckedPoint(isRequested)
+                    ? Streams.stream(new RecoveryPoints(store).readNewestFirst(state))
+                            .filter(point -> !point.requireResult().losses().hasUncheckedKeyspace(isRequested))
+                            .findFirst()
                     : new BackupHistory(state)
                             .findNewest(backup -> backup.restoresTables(TableSet.of(selection))
                                     && !backup.requireResult().losses().hasUncheckedKeyspace(isRequested));

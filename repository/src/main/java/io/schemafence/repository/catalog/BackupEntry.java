@@ -79,6 +79,10 @@ public record BackupEntry(
                         .toList());
     }
 
+    public boolean mayRestoreKeyspace(String keyspace) {
+        return getRestorableTables().mayOverlap(TableSet.of(keyspace + ".*"));
+    }
+
     public boolean hasRestorableTables() {
         return !getRestorableTables().isEmpty();
     }

@@ -63,17 +63,6 @@ public final class BackupHistory {
         return findNewest(this::hasCompleteRoles);
     }
 
-    /** Like {@link #listLastBeforeLoss} for roles, which a restorable backup lacks while their only replica is down. */
-    public List<BackupEntry> listLastBeforeRoleLoss() {
-        Predicate<BackupEntry> hasRoles = backup ->
-                hasCompleteRoles(backup) && backup.parameters().selection().matches(SystemKeyspaces.AUTH, "roles");
-        return Stream.of(
-                        hasRoles,
-                        hasRoles.and(backup -> !backup.requireResult().losses().unchecked()))
-                .flatMap(filter -> findNewest(filter).stream())
-                .toList();
-    }
-
     private boolean hasCompleteRoles(BackupEntry backup) {
         return backup.hasRestorableTables()
                 && !backup.requireResult().rolesIncomplete()
@@ -147,13 +136,33 @@ public final class BackupHistory {
                 .isPresent();
     }
 
-    /** Returns each table's last backups if {@code glob} turns out to have lost rows. One with an unchecked node may lack them already. */
-    public List<BackupEntry> listLastBeforeLoss(String glob) {
-        List<BackupEntry> backups = listNewestOfTables(glob, BackupEntry::isCommitted);
-        backups.addAll(listNewestOfTables(
-                glob,
-                backup ->
-                        backup.isCommitted() && !backup.requireResult().losses().unchecked()));
+    /**
+     * Returns the last backups of each table of {@code keyspace} that start at or before {@code position}. One with an unchecked
+     * node may lack rows already, so the last checked ones are added. A restorable backup lacks roles while their only replica is down.
+     */
+    public List<BackupEntry> listLastBeforeLoss(String keyspace, long position) {
+        Predicate<BackupEntry> isEarlier =
+                backup -> backup.isCommitted() && backup.start().position() <= position;
+        return Stream.of(
+                        isEarlier,
+                        isEarlier.and(backup -> !backup.requireResult().losses().unchecked()))
+                .flatMap(filter -> keyspace.equals(SystemKeyspaces.AUTH)
+                        ? findNewest(filter.and(backup -> hasCompleteRoles(backup)
+                                        && backup.parameters().selection().matches(keyspace, "roles")))
+                                .stream()
+                        : listNewestOfTables(keyspace + ".*", filter).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the backups that a loss of data would hold if the next backup found it. */
+    public List<BackupEntry> listLastBeforeAnyLoss() {
+        List<BackupEntry> backups = new ArrayList<>(listLastBeforeLoss("*", Long.MAX_VALUE));
+        backups.addAll(listLastBeforeLoss(SystemKeyspaces.AUTH, Long.MAX_VALUE));
+        findNewest(BackupEntry::isCommitted).stream()
+                .flatMap(newest -> newest.requireResult().losses().baselines().stream())
+                .forEach(baseline -> baseline.keyspaces()
+                        .forEach(keyspace -> backups.addAll(listLastBeforeLoss(keyspace, baseline.position()))));
         return backups;
     }
 

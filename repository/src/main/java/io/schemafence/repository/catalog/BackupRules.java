@@ -69,7 +69,7 @@ final class BackupRules {
         Pins pins = next.before.reuse().getPins(id);
         next.graph = next.graph.addBackup(id, next.sessions.extendPins(pins, event.sessions()));
         updateMembers(next, event);
-        RecoveryRules.applyLosses(next, result.losses());
+        LossRules.applyFormat4Commit(next, result.losses());
         releasePartialUploads(next, backup, pins, Set.copyOf(result.getMissingHostIds()));
         BackupEntry committed =
                 backup.withEnd(next.header, result, event.reason()).withDamage(event.damage());

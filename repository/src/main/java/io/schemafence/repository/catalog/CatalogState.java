@@ -13,7 +13,6 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -148,8 +146,7 @@ public record CatalogState(
     /** Returns the series that may expire. The source of a failed restore may not, so that the restore can be repeated. */
     public List<PointSeries> listExpirableSeries() {
         return listUnprotectedSeries().stream()
-                .filter(series -> recovery.lostKeyspaces().entrySet().stream()
-                        .noneMatch(loss -> mayPrecedeLoss(series, loss.getKey(), loss.getValue())))
+                .filter(series -> !LossRules.mayPrecedeFormat4Loss(this, series))
                 .filter(series -> restores.values().stream()
                         .filter(restore ->
                                 !restore.isCompleted() && restore.backupId().isPointOf(series.id()))
@@ -159,46 +156,17 @@ public record CatalogState(
     }
 
     /**
-     * Returns the series that are not held, not read by a running restore, and do not follow the last backup before a data loss.
+     * Returns the series that are not held, not read by a running restore, and do not have the last point before a loss of data.
      * Stored records are validated by this, so it must not become stricter.
      */
     public List<PointSeries> listUnprotectedSeries() {
         return pointSeries.stream()
                 .filter(series -> !series.held()
-                        && recovery.lostKeyspaces().entrySet().stream()
-                                .noneMatch(
-                                        loss -> followsBackup(series, loss.getKey(), loss.getValue(), pinned -> true))
+                        && !LossRules.hasLastPoint(this, series)
                         && restores.values().stream()
                                 .noneMatch(restore -> restore.isRunning()
                                         && restore.backupId().isPointOf(series.id())))
                 .toList();
-    }
-
-    /** Returns whether {@code id} can be the last backup of {@code keyspaces} before {@code series}, which pins only the backups that it reuses. */
-    boolean mayPrecedeLoss(PointSeries series, BackupId id, List<String> keyspaces) {
-        Set<String> knownLossIds = findBackup(id).map(LossPoints::getLossIds).orElse(Set.of());
-        // A backup that expired before the loss was recorded could not be held in the place of id.
-        return followsBackup(
-                series,
-                id,
-                keyspaces,
-                pinned -> backups.containsKey(pinned.id()) || !knownLossIds.containsAll(LossPoints.getLossIds(pinned)));
-    }
-
-    private boolean followsBackup(
-            PointSeries series, BackupId id, List<String> keyspaces, Predicate<BackupEntry> canSupersede) {
-        long position = findBackup(id).map(backup -> backup.start().position()).orElse(Long.MAX_VALUE);
-        List<BackupEntry> newer = series.pins().backups().stream()
-                .map(this::getBackupIncludingExpired)
-                .filter(pinned -> pinned.start().position() > position)
-                .toList();
-        return series.pins().backups().contains(id)
-                || (!newer.isEmpty()
-                        && newer.stream()
-                                .filter(canSupersede)
-                                .noneMatch(pinned -> keyspaces.stream()
-                                        .anyMatch(keyspace -> pinned.getRestorableTables()
-                                                .mayOverlap(TableSet.of(keyspace + ".*")))));
     }
 
     /** Refuses unless {@code id} names a listed backup, or a recovery point of a retained series. */

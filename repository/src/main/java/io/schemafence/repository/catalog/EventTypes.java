@@ -16,6 +16,7 @@ final class EventTypes {
                     DamageFormat.EVENT_TYPES,
                     OwnershipFormat.EVENT_TYPES,
                     PointFormat.EVENT_TYPES,
+                    RecoveryFormat.EVENT_TYPES,
                     RepairFormat.EVENT_TYPES,
                     RestoreFormat.EVENT_TYPES,
                     RetentionFormat.EVENT_TYPES,

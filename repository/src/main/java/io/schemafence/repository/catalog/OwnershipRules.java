@@ -31,7 +31,7 @@ final class OwnershipRules {
     static void applyCloneDetection(Transition next, OwnershipEvents.CloneDetected event) {
         replaceOwner(next, new ClusterIdentity("", List.of()), CLONE_DETECTED);
         next.recovery = new RecoveryState(
-                next.recovery.adoptions(), next.recovery.lostKeyspaces(), next.before.listOwnerFingerprints());
+                next.recovery.adoptions(), next.recovery.losses(), next.before.listOwnerFingerprints());
     }
 
     private static void replaceOwner(Transition next, ClusterIdentity owner, Reason reason) {

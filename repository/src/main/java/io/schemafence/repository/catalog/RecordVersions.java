@@ -15,7 +15,9 @@ record RecordVersions(int minReader, int minWriter) {
     private static final RecordVersions RECOVERY_HOLD = new RecordVersions(2, 4);
 
     static RecordVersions ofEvent(CatalogEvent event) {
-        if (event instanceof BackupEvents.BackupCommitted || event instanceof PointEvents.SeriesOpened) {
+        if (event instanceof BackupEvents.BackupCommitted
+                || event instanceof PointEvents.SeriesOpened
+                || event instanceof LossEvents.DataLost) {
             return SAVED_DATA;
         }
         if (event instanceof SessionEvents.SessionOpened

@@ -92,6 +92,16 @@ public final class RecoveryPoints {
         }
     }
 
+    /** Returns {@code seriesIds} without the series whose point the newest one would name if a loss of data were confirmed. */
+    public List<SessionId> excludeBaselines(CatalogState state, List<SessionId> seriesIds) {
+        DataLosses losses = (seriesIds.isEmpty() ? Optional.<BackupEntry>empty() : findNewestPoint(state))
+                .map(point -> point.requireResult().losses())
+                .orElse(DataLosses.NONE);
+        return seriesIds.stream()
+                .filter(seriesId -> !losses.needsPoint(id -> id.isPointOf(seriesId)))
+                .toList();
+    }
+
     /** Returns the key of a point's entry. */
     public static String getEntryKey(SessionId seriesId, BackupId id) {
         return getPrefix(seriesId) + id;

@@ -1,21 +1,14 @@
 package io.schemafence.repository.catalog;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.RecoveryState.Adoption;
-import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what records mean for the {@link RecoveryState}. */
@@ -38,7 +31,7 @@ final class RecoveryRules {
                         id, idsBeforePoint.contains(id) ? event.pointId() : null, next.header.position(), null));
             }
         }
-        next.recovery = new RecoveryState(adoptions, next.recovery.lostKeyspaces(), List.of());
+        next.recovery = new RecoveryState(adoptions, next.recovery.losses(), List.of());
     }
 
     /** A restore into another cluster, of an older or the owner's own backup, or of only some tables does not end the recovery. */
@@ -70,59 +63,6 @@ final class RecoveryRules {
                 .isPresent();
     }
 
-    /** Holds the last backups from before each loss that no earlier backup of the keyspace reported. */
-    static void applyLosses(Transition next, DataLosses losses) {
-        Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>(next.recovery.lostKeyspaces());
-        findBackupsToHold(next.before, losses).forEach((id, keyspaces) -> {
-            next.holds.add(id);
-            lostKeyspaces.merge(id, keyspaces, RecoveryRules::mergeNames);
-        });
-        next.recovery = next.recovery.withLostKeyspaces(lostKeyspaces);
-    }
-
-    /** Returns what a commit with {@code losses} adds to {@link RecoveryState#lostKeyspaces}. */
-    static Map<BackupId, List<String>> findBackupsToHold(CatalogState state, DataLosses losses) {
-        if (losses.keyspacesByLossId().values().stream().allMatch(List::isEmpty)) {
-            return Map.of();
-        }
-        BackupHistory history = new BackupHistory(state);
-        Map<BackupId, List<String>> lostKeyspaces = new TreeMap<>();
-        for (String keyspace : findNewlyLostKeyspaces(state, losses)) {
-            for (BackupEntry backup : keyspace.equals(SystemKeyspaces.AUTH)
-                    ? history.listLastBeforeRoleLoss()
-                    : history.listLastBeforeLoss(keyspace + ".*")) {
-                lostKeyspaces.merge(backup.id(), List.of(keyspace), RecoveryRules::mergeNames);
-            }
-        }
-        return lostKeyspaces;
-    }
-
-    private static List<String> mergeNames(List<String> known, List<String> added) {
-        return Stream.concat(known.stream(), added.stream()).distinct().toList();
-    }
-
-    /** Returns the keyspaces of {@code losses} for which no listed backup has reported the same loss. */
-    static Set<String> findNewlyLostKeyspaces(CatalogState state, DataLosses losses) {
-        Set<String> keyspaces = new TreeSet<>();
-        losses.keyspacesByLossId()
-                .forEach((lossId, names) -> names.stream()
-                        .filter(name ->
-                                state.listBackups().stream().noneMatch(backup -> followsLoss(backup, lossId, name)))
-                        .forEach(keyspaces::add));
-        return keyspaces;
-    }
-
-    private static boolean followsLoss(BackupEntry backup, String lossId, String keyspace) {
-        List<String> reported = backup.isCommitted()
-                ? backup.requireResult().losses().keyspacesByLossId().get(lossId)
-                : null;
-        return reported != null
-                && (reported.contains(keyspace)
-                        || (!backup.isSafetyBackup()
-                                && !backup.requireResult().losses().unchecked()
-                                && backup.restoresTables(TableSet.of(keyspace + ".*"))));
-    }
-
     /** An ended recovery stays, because it identifies the backups from before the restore, even after its own has expired. */
     static void applyRelease(Transition next, BackupId id) {
         next.recovery = new RecoveryState(
@@ -131,7 +71,7 @@ final class RecoveryRules {
                                 !adoption.isPending() || !adoption.backupId().equals(id))
                         .map(adoption -> setRestoredPosition(next.before, adoption, adoption.restoredPosition()))
                         .toList(),
-                Maps.filterKeys(next.recovery.lostKeyspaces(), other -> !id.equals(other)),
+                next.recovery.losses(),
                 next.recovery.clonedFingerprints());
     }
 

@@ -2,7 +2,6 @@ package io.schemafence.repository.catalog;
 
 import io.schemafence.protocol.id.BackupId;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The held backups that may have rows which the cluster lacks.
  *
  * @param adoptions one for each of a former owner's last backups that had not been restored at an adoption, oldest first
- * @param lostKeyspaces by backup, the keyspaces of which a range later lost every replica
+ * @param losses the unreleased losses of data
  * @param clonedFingerprints those of the former owner, from the detection of its clone until the next adoption
  */
-public record RecoveryState(
-        List<Adoption> adoptions, Map<BackupId, List<String>> lostKeyspaces, List<String> clonedFingerprints) {
-    static final RecoveryState EMPTY = new RecoveryState(List.of(), Map.of(), List.of());
+public record RecoveryState(List<Adoption> adoptions, List<RecordedLoss> losses, List<String> clonedFingerprints) {
+    static final RecoveryState EMPTY = new RecoveryState(List.of(), List.of(), List.of());
 
     /**
      * An adoption by a cluster that had not restored {@code backupId}.
@@ -52,7 +50,7 @@ public record RecoveryState(
     public RecoveryState {
         adoptions = List.copyOf(adoptions);
         clonedFingerprints = List.copyOf(clonedFingerprints);
-        lostKeyspaces = CatalogState.copyInOrder(lostKeyspaces);
+        losses = List.copyOf(losses);
     }
 
     /** Returns the adoptions whose backups the owner has not restored. */
@@ -66,10 +64,10 @@ public record RecoveryState(
     }
 
     RecoveryState withAdoptions(List<Adoption> newAdoptions) {
-        return new RecoveryState(newAdoptions, lostKeyspaces, clonedFingerprints);
+        return new RecoveryState(newAdoptions, losses, clonedFingerprints);
     }
 
-    RecoveryState withLostKeyspaces(Map<BackupId, List<String>> newLostKeyspaces) {
-        return new RecoveryState(adoptions, newLostKeyspaces, clonedFingerprints);
+    RecoveryState withLosses(List<RecordedLoss> newLosses) {
+        return new RecoveryState(adoptions, newLosses, clonedFingerprints);
     }
 }

@@ -29,6 +29,9 @@ final class RetentionRules {
     }
 
     static void applyHold(Transition next, RetentionEvents.HoldChanged event) {
+        if (!event.held()) {
+            LossRules.applyRelease(next, event.id());
+        }
         if (event.id().isPoint()) {
             PointRules.applyHold(next, event.held());
         } else if (event.held()) {

@@ -7,7 +7,6 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.LossPoints;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
@@ -189,19 +188,15 @@ public final class Cleanup {
         if (isPointExpirySuspended(state)) {
             return List.of();
         }
-        List<SessionId> ids = Lists.transform(state.listExpirableSeries(), PointSeries::id);
+        List<SessionId> ids = new RecoveryPoints(store)
+                .excludeBaselines(state, Lists.transform(state.listExpirableSeries(), PointSeries::id));
         return new SpaceReserve(store).isFileSystemFull(Extents.MAX_LENGTH)
                 ? ids
                 : ids.stream().filter(outsideWindow.apply(state)::contains).toList();
     }
 
-    private boolean isPointExpirySuspended(CatalogState state) {
-        return state.schedulePaused()
-                || state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME)
-                || new RecoveryPoints(store)
-                        .findNewestPoint(state)
-                        .filter(point -> new LossPoints(store, state).hasUnrecordedLoss(point.id()))
-                        .isPresent();
+    private static boolean isPointExpirySuspended(CatalogState state) {
+        return state.schedulePaused() || state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME);
     }
 
     /**

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
@@ -56,9 +55,9 @@ public final class Retention {
         Retention retention = new Retention(state);
         Set<BackupId> keptIds = new HashSet<>(state.holds());
         retention.history.listNewestOfEachTable().forEach(backup -> keptIds.add(backup.id()));
-        retention.history.listLastBeforeLoss(TableSet.ALL_TABLES).forEach(backup -> keptIds.add(backup.id()));
+        retention.history.listLastBeforeAnyLoss().forEach(backup -> keptIds.add(backup.id()));
         retention.history.listBeforeUnfinishedRestores().forEach(backup -> keptIds.add(backup.id()));
-        retention.history.listLastBeforeRoleLoss().forEach(backup -> keptIds.add(backup.id()));
+
         for (List<BackupEntry> series : retention.seriesBySelection.values()) {
             policies.forEach(each -> keptIds.addAll(retention.selectKept(each, series)));
         }

@@ -3,7 +3,6 @@ package io.schemafence.repository.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
@@ -84,93 +83,6 @@ class RecoveryRulesTest {
     }
 
     @Test
-    void lastPointBeforeALossIsKeptAndNamedUntilItsBackupIsReleased() {
-        BackupId last = history.addHourly(Map.of());
-        history.addPoint(last);
-        BackupId intactPoint = history.addPoint(last);
-        history.setLosses(new DataLosses(Map.of(), true));
-        history.addPoint(last);
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        BackupId emptyPoint = history.addPoint(last);
-        assertThat(createLossPoints().hasUnrecordedLoss(emptyPoint)).isTrue();
-
-        history.addHourly(Map.of());
-        assertThat(createLossPoints().hasUnrecordedLoss(emptyPoint)).isFalse();
-        assertThat(history.getState().listExpirableSeries()).isEmpty();
-        assertThat(createLossPoints().listLosses(DataLosses.NONE))
-                .map(createLossPoints()::addLastPoint)
-                .containsExactly(new LossPoints.Loss(last, intactPoint, List.of("shop"), true));
-
-        history.appendEvent(new RetentionEvents.HoldChanged(last, false));
-        assertThat(history.getState().listExpirableSeries()).hasSize(4);
-    }
-
-    @Test
-    void recoverySourceIsTheLastPointBeforeAnUnrecordedLoss() {
-        BackupId last = history.addHourly(Map.of());
-        BackupId intactPoint = history.addPoint(last);
-        assertThat(createLossPoints().findRecoverySource()).map(BackupEntry::id).contains(intactPoint);
-        assertThat(createLossPoints().listUnrecordedLosses()).isEmpty();
-
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addPoint(last);
-
-        assertThat(createLossPoints().findRecoverySource()).map(BackupEntry::id).contains(intactPoint);
-        assertThat(createLossPoints().listUnrecordedLosses())
-                .containsExactly(new LossPoints.Loss(last, intactPoint, List.of("shop"), false));
-    }
-
-    @Test
-    @ExpectedFailure("source after a recorded loss")
-    void recoverySourceIsTheLastPointBeforeARecordedLoss() {
-        BackupId intactPoint = history.addPoint(history.addHourly(Map.of()));
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addPoint(history.addHourly(Map.of()));
-
-        assertThat(createLossPoints().findRecoverySource().map(BackupEntry::id))
-                .as("source after a recorded loss")
-                .contains(intactPoint);
-    }
-
-    @Test
-    void corruptEntryHidesNoLaterPointBeforeALoss() {
-        BackupId last = history.addHourly(Map.of());
-        history.addPoint(last);
-        history.addPoint(last);
-        BackupId corruptPoint = history.addPoint(last);
-        BackupId intactPoint = history.addPoint(last);
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addPoint(last);
-        history.getStore()
-                .put(
-                        RecoveryPoints.getEntryKey(
-                                history.getState()
-                                        .getSeriesOfPoint(corruptPoint)
-                                        .id(),
-                                corruptPoint),
-                        new byte[] {'{'});
-
-        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
-    }
-
-    @Test
-    void lastPointBeforeALossOutlastsTheExpiryOfItsBackup() {
-        history.addPoint(history.addHourly(Map.of()));
-        BackupId expired = history.addHourly(Map.of());
-        BackupId intactPoint = history.addPoint(expired);
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.appendEvent(new RetentionEvents.BackupsExpired(List.of(expired)));
-        BackupId afterLoss = history.addHourly(Map.of());
-        BackupId emptyPoint = history.addPoint(afterLoss);
-        history.addHourly(Map.of());
-        history.appendEvent(new RetentionEvents.BackupsExpired(List.of(afterLoss)));
-
-        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(intactPoint.value());
-        assertThat(history.getState().listExpirableSeries())
-                .containsExactly(history.getState().getSeriesOfPoint(emptyPoint));
-    }
-
-    @Test
     void lossOfRolesHoldsTheLastBackupThatHasAllOfThem() {
         BackupId last = history.addHourly(Map.of());
         history.setRolesIncomplete(true);
@@ -200,37 +112,6 @@ class RecoveryRulesTest {
                 new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, List.of(last), history.addPoint(last)));
         history.addRestore(last);
         assertThat(history.getState().recovery().findUnrestoredBackup()).contains(last);
-    }
-
-    @Test
-    void latestIsRefusedFromALossUntilItsRelease() {
-        BackupId last = history.addHourly(Map.of());
-        BackupId intactPoint = history.addPoint(last);
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        BackupId emptyPoint = history.addPoint(last);
-        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
-        assertThat(resolveName("latest-point", BILLING).backup().id()).isEqualTo(emptyPoint);
-        assertThat(resolveName(emptyPoint.value(), SHOP).backup().id()).isEqualTo(emptyPoint);
-        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(last);
-
-        BackupId empty = history.addHourly(Map.of());
-        for (String name : List.of("latest", "latest-point")) {
-            assertThatThrownBy(() -> resolveName(name, SHOP)).hasMessageContaining(intactPoint.value());
-        }
-        history.appendEvent(new RetentionEvents.HoldChanged(last, false));
-        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(empty);
-    }
-
-    @Test
-    void pointsWithoutKeyspacesAfterARecordedLossDoNotPrecedeIt() {
-        BackupId last = history.addHourly(Map.of());
-        BackupId intactPoint = history.addPoint(last);
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addHourly(Map.of("shop.*", ReasonCode.INSUFFICIENT_COVERAGE));
-        history.setLosses(new DataLosses(Map.of("loss", List.of()), false));
-        history.addPoint(last);
-
-        assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(intactPoint.value());
     }
 
     @Test
@@ -274,18 +155,6 @@ class RecoveryRulesTest {
     }
 
     @Test
-    void uncheckedBackupIsRefusedAsLatestOnceAPointReportsALoss() {
-        BackupId intactPoint = history.addPoint(history.addHourly(Map.of()));
-        history.setLosses(new DataLosses(Map.of(), true, List.of("shop")));
-        BackupId unchecked = history.addHourly(Map.of());
-        history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
-        history.addPoint(unchecked);
-
-        assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(intactPoint.value());
-        assertThat(resolveName("latest", BILLING).backup().id()).isEqualTo(unchecked);
-    }
-
-    @Test
     void uncheckedBackupIsRefusedAsLatestWithoutALaterPoint() {
         BackupId checked = history.addHourly(Map.of());
         history.setLosses(new DataLosses(Map.of(), true));
@@ -297,7 +166,7 @@ class RecoveryRulesTest {
 
     @Test
     void uncheckedSourceIsRefusedOnlyForItsUncheckedKeyspaces() {
-        history.setLosses(new DataLosses(Map.of(), true, List.of("billing", "system_auth")));
+        history.setLosses(new DataLosses(Map.of(), List.of(), true, List.of("billing", "system_auth"), Map.of()));
         BackupId backup = history.addHourly(Map.of());
         BackupId point = history.addPoint(backup);
 
@@ -341,10 +210,10 @@ class RecoveryRulesTest {
     }
 
     @Test
-    void lossOutlastsItsNodeAndKeepsPointsThatDoNotPinItsBackup() {
+    void lossOfFormat4OutlastsItsNodeAndKeepsPointsThatDoNotPinItsBackup() {
         BackupId full = history.addHourly(Map.of());
-        history.addManual("tester", SHOP);
-        BackupId point = history.addPoint(history.addManual("tester", BILLING), full);
+        BackupId last = history.addManual("tester", SHOP);
+        history.addPoint(history.addManual("tester", BILLING), full);
         history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
         history.addHourly(Map.of());
         assertThat(history.getState().listExpirableSeries()).isEmpty();
@@ -353,16 +222,13 @@ class RecoveryRulesTest {
         history.addPoint(history.addHourly(Map.of()));
         assertThat(history.getState().listExpirableSeries()).hasSize(1);
         for (String name : List.of("latest", "latest-point")) {
-            assertThatThrownBy(() -> resolveName(name, SHOP)).hasMessageContaining(point.value());
+            assertThatThrownBy(() -> resolveName(name, SHOP)).hasMessageContaining(last.value());
         }
+        assertThat(CatalogFixture.openCatalog(history.getStore()).read()).isEqualTo(history.getState());
     }
 
     private List<BackupId> selectExpired() {
         return Retention.selectExpired(history.getState(), new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC));
-    }
-
-    private LossPoints createLossPoints() {
-        return new LossPoints(history.getStore(), history.getState());
     }
 
     private ResolvedBackup resolveName(String name, TableSelection selection) {

@@ -11,6 +11,7 @@ import io.schemafence.repository.catalog.HistoryFixture;
 import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.OwnershipEvents;
 import io.schemafence.repository.catalog.ReasonCode;
+import io.schemafence.repository.catalog.RecordedLoss;
 import io.schemafence.repository.catalog.RetentionEvents;
 import io.schemafence.repository.catalog.RetentionPolicy;
 import java.time.ZoneOffset;
@@ -162,7 +163,8 @@ class RetentionTest {
         history.setLosses(new DataLosses(Map.of("loss", List.of("shop")), false));
         addBackups(3, () -> history.addHourly(Map.of()));
         assertThat(applyPolicy(LAST_TWO)).contains(last);
-        assertThat(history.getState().recovery().lostKeyspaces()).containsEntry(last, List.of("shop"));
+        assertThat(history.getState().recovery().losses())
+                .contains(new RecordedLoss(last, null, null, List.of("shop")));
 
         history.getState().holds().forEach(id -> history.appendEvent(new RetentionEvents.HoldChanged(id, false)));
         history.setLosses(new DataLosses(Map.of("loss", List.of("shop", "created_later")), false));
@@ -171,7 +173,9 @@ class RetentionTest {
 
         history.setLosses(new DataLosses(Map.of("second loss", List.of("shop")), false));
         history.addHourly(Map.of());
-        assertThat(history.getState().recovery().lostKeyspaces()).containsOnlyKeys(beforeSecondLoss);
+        assertThat(history.getState().recovery().losses())
+                .map(RecordedLoss::heldId)
+                .containsExactly(beforeSecondLoss);
     }
 
     @Test

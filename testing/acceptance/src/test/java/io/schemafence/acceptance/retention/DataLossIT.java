@@ -3,6 +3,7 @@ package io.schemafence.acceptance.retention;
 import static io.schemafence.acceptance.retention.ClusterOperator.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
@@ -178,13 +179,17 @@ class DataLossIT {
         }
     }
 
-    /** Another boot ID in the plugin's record stands for a power loss. */
+    /** Another boot ID in the plugin's record stands for a power loss. A keyspace is dropped and backed up while the node is down. */
     @Test
     @Order(Integer.MAX_VALUE - 1)
     void powerLossOfASoleReplicaHoldsTheLastBackup() throws IOException {
         CassandraNode node = cluster.getNode(2);
+        operator.createTables("absent", "orders");
         String lastId = operator.takeBackup();
         node.kill();
+        cluster.executeOnNode(1, ConsistencyLevel.ONE, "DROP KEYSPACE absent");
+        assertThat(cluster.runCli("backup", "--json").parseJson().path("missing_nodes"))
+                .hasSize(1);
         Path file = node.getDataDirectory().resolve("schemafence-plugin/crashes");
         CrashLedgerFile record = CrashLedgerFile.parseFrom(Files.readAllBytes(file));
         assertThat(record.getPageCacheBootId()).isNotEmpty();
@@ -198,7 +203,7 @@ class DataLossIT {
 
         operator.takeBackup();
 
-        assertThat(operator.readProblems("data_lost")).contains(lastId + " is held");
+        assertThat(operator.readProblems("data_lost")).containsPattern(lastId + " is held[^.]*absent");
         waitUntil(
                 "status names the cause of the gaps",
                 () -> operator.readProblems("replica_lacks_data").contains("commit log had not synced"));
@@ -214,23 +219,20 @@ class DataLossIT {
         }
         node.flushTables("single");
         awaitInventories("single");
+        // A recovery point would record the loss before the decommission.
+        cluster.runJson("schedule", "pause");
         String lastId = operator.takeBackup();
         stopAndDeleteSstables(node, "single");
         node.start();
         cluster.awaitConnectivity();
-        waitUntil(
-                "node 2 reports the loss",
-                () -> operator.readProblems("data_lost").contains(lastId));
-
         node.runNodetool("decommission", "--force").requireSuccess();
         cluster.getAgent(2).kill();
         node.kill();
 
-        waitUntil(
-                "node 1 reports the loss",
-                () -> operator.readProblems("data_lost").contains(lastId));
-        operator.takeBackup();
-        assertThat(operator.readProblems("data_lost")).contains(lastId + " is held");
+        waitUntil("a backup holds the last one", () -> {
+            cluster.runCli("backup");
+            return operator.readProblems("data_lost").contains(lastId + " is held");
+        });
         assertThat(cluster.runCli("restore", "latest", "--include", "single.*", "--rename", "single=partial")
                         .stderr())
                 .contains("follows a loss of data");
