@@ -277,6 +277,8 @@ class CutIT {
         tables.insertRows("shop.stable", 2, 4);
         node.flushTables("shop", "stable");
         node.compactTables("shop", "stable");
+        runNodetool("garbagecollect", "shop", "stable");
+        runNodetool("upgradesstables", "--include-all-sstables", "shop", "stable");
         cluster.executeDdl(
                 "CREATE INDEX ON shop.stable (id) USING 'sai'",
                 "CREATE INDEX ON shop.stable (payload)",
@@ -292,7 +294,6 @@ class CutIT {
         cuts.takeCut("shop.*changed");
         Map<String, Runnable> changes = new LinkedHashMap<>();
         changes.put("scrub", () -> runNodetool("scrub", "--no-snapshot", "shop", "changed"));
-        changes.put("garbagecollect", () -> runNodetool("garbagecollect", "shop", "changed"));
         changes.put("truncation", () -> cluster.executeDdl("TRUNCATE shop.changed"));
         changes.put(
                 "column",
