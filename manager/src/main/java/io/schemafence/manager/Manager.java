@@ -193,6 +193,12 @@ public final class Manager implements AutoCloseable {
         return statusService;
     }
 
+    /** Returns whether another cluster owns the repository, and one of its managers still writes to it. Takes up to 10 s. */
+    public boolean isOtherOwnerActive() throws InterruptedException {
+        return !backupDependencies.ownership().ownsRepository(repository.getCatalog().read())
+                && liveness.awaitOwnerHeartbeat();
+    }
+
     /** Gives the repository to this manager's cluster, and returns the catalog's state after that. */
     public CatalogState adoptRepository(String actor, Predicate<CatalogState> isApplied) throws InterruptedException {
         ClusterIdentity identity = cluster.discoverNodes().getIdentity();

@@ -1,5 +1,6 @@
 package io.schemafence.plugin;
 
+import io.schemafence.plugin.ddl.RestoredTables;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.GrantGuards;
@@ -135,6 +136,7 @@ public final class Plugin implements AutoCloseable {
                 request -> request.getProbe()
                         ? NodeStateReader.answerProbe()
                         : fillRecords.addUnfinishedFills(states.readState(request).toBuilder()
+                                .setHasRestoredCopy(RestoredTables.hasRestoredCopy(path))
                                 .addAllUnaffectedTableIds(
                                         log.getPlanner().getGenerations().listUnaffectedTables(request.getPurgesList()))
                                 .build()));

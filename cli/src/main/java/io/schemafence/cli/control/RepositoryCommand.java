@@ -24,8 +24,8 @@ final class RepositoryCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            if (confirmation.needsOptionalPrompt()) {
-
+            boolean isPrompted = confirmation.needsOptionalPrompt();
+            if (isPrompted) {
                 confirmation.askUser(
                         getOutput(),
                         "This stops the backups of the repository's current owner.\n"
@@ -34,7 +34,7 @@ final class RepositoryCommand {
             }
             getOutput()
                     .printResult(
-                            getClient().sendChange(ApiCall.of("POST", "repository", "adopt")),
+                            getClient().sendChange(ApiCall.of("POST", "repository", "adopt").withParameter("confirmed", isPrompted || confirmation.isConfirmed())),
                             response -> "The repository now belongs to this cluster.\n"
                                     + Formats.formatLines("Held: ", response.path("held")));
             return ExitCode.SUCCESS;

@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.Manager;
@@ -144,6 +145,13 @@ final class ControlRoutes {
 
     private Map<String, Object> adoptRepository(ApiRequest request) throws InterruptedException {
         ChangePrecondition precondition = new ChangePrecondition(catalog, request);
+        if (!request.findParameter("confirmed").equals(Optional.of("true")) && manager.isOtherOwnerActive()) {
+            throw new ApiException(
+                    400,
+                    "confirmation_required",
+                    "The repository's owner is still writing to it, and an adoption would stop that cluster's backups."
+                            + " If that is intended, add --yes (in the API, confirmed=true)");
+        }
         CatalogState adopted = manager.adoptRepository(
                 request.actor(),
                 state -> precondition.isApplied(

@@ -1,5 +1,6 @@
 package io.schemafence.manager.operation;
 
+import com.google.common.collect.Maps;
 import io.schemafence.repository.catalog.Heartbeats;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.StoreException;
@@ -120,6 +121,22 @@ public final class ManagerLiveness {
                 .filter(entry -> isOwnerSender(entry.getKey()))
                 .map(entry -> new ManagerStatus(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    /** Returns whether another manager of the owner sends a heartbeat within two idle intervals. Without any, it returns at once. */
+    public boolean awaitOwnerHeartbeat() throws InterruptedException {
+        Map<String, String> first = readOwnerVersions();
+        for (int pollCount = 0; !first.isEmpty() && pollCount < 2 * IDLE_CALL_INTERVAL; pollCount++) {
+            Thread.sleep(OperationRunner.POLL_INTERVAL.toMillis());
+            if (!first.entrySet().containsAll(readOwnerVersions().entrySet())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Map<String, String> readOwnerVersions() {
+        return Maps.filterKeys(heartbeats.readVersions(), sender -> isOwnerSender(sender) && !sender.equals(managerId));
     }
 
     void observeHeartbeats(boolean othersHoldLeases) {

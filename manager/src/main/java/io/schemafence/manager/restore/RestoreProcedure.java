@@ -118,7 +118,7 @@ final class RestoreProcedure {
             RestoreRecords.recordTables(
                     nodes,
                     plan,
-                    log.getEntry().backupId(),
+                    log,
                     Set.copyOf(schema.getFailedTables().listTables()));
             if (!schema.getFailedTables().listTables().isEmpty()) {
                 schema.unmarkTables();

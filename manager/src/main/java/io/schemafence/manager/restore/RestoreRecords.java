@@ -20,21 +20,25 @@ final class RestoreRecords {
     private RestoreRecords() {}
 
     /** Records the tables that {@code plan} has filled under their saved names, on each reachable node. */
-    static void recordTables(TargetNodes nodes, RestorePlan plan, BackupId backupId, Set<TablePlan> failedTables)
+    static void recordTables(TargetNodes nodes, RestorePlan plan, RestoreLog log, Set<TablePlan> failedTables)
             throws InterruptedException {
         InspectTablesRequest.Builder request = InspectTablesRequest.newBuilder()
                 .setMinimumEpoch(plan.getEpoch())
-                .setRestoredBackupId(backupId.value());
+                .setRestoredBackupId(log.getEntry().backupId().value())
+                .setRecordRestoredCopy(log.isReadOnly() || !plan.getTablesList().stream().allMatch(RestoreRecords::keepsName));
         plan.getTablesList().stream()
                 .filter(table -> !plan.getSchemaOnly()
                         && !failedTables.contains(table)
                         && !table.getStaysMarked()
-                        && TableName.of(table.getTarget())
-                                .equals(new TableName(table.getSourceKeyspace(), table.getSourceName())))
+                        && keepsName(table))
                 .forEach(table -> request.addTableIds(table.getTarget().getId()));
-        if (request.getTableIdsCount() > 0) {
+        if (request.getTableIdsCount() > 0 || request.getRecordRestoredCopy()) {
             callNodes(nodes, request.build());
         }
+    }
+
+    private static boolean keepsName(TablePlan table) {
+        return TableName.of(table.getTarget()).equals(new TableName(table.getSourceKeyspace(), table.getSourceName()));
     }
 
     /** Returns, by backup or point, the qualified names of those of {@code tableIds} that a reachable node has recorded. */

@@ -94,8 +94,15 @@ final class StatusProblems {
                 "Resolve the other problems, then run `schemafence status` again");
     }
 
-    void addOwnershipDenial(WriterAuthorization.Denial denial) {
-        addProblem("foreign_repository", denial.reason(), denial.remedy());
+    /** A cluster that {@code isCopy}, such as staging, must not be advised to take the repository from its owner. */
+    void addOwnershipDenial(WriterAuthorization.Denial denial, boolean isCopy) {
+        addProblem(
+                "foreign_repository",
+                denial.reason(),
+                isCopy
+                        ? "None is needed for restores: this cluster has restored with --read-only or --rename, as a copy does."
+                                + " To back it up, give it another prefix. If it replaces the owner, see docs/ownership.md"
+                        : denial.remedy());
     }
 
     void checkNodes(List<NodeStatus> nodes, CmsStatus cms) {

@@ -257,7 +257,12 @@ paths:
   /api/v1/repository/adopt:
     post:
       operationId: adoptRepository
-      parameters: [{$ref: "#/components/parameters/Position"}]
+      parameters:
+        - {$ref: "#/components/parameters/Position"}
+        - name: confirmed
+          in: query
+          description: Required while a manager of the repository's owner still writes to it
+          schema: {type: boolean}
       summary: Give the repository to the manager's cluster
       responses:
         "200":

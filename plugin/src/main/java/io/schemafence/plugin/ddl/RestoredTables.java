@@ -21,11 +21,21 @@ import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.TableMetadata;
 
 /** This node's durable record of the backup from which each table was restored. Thread-safe. */
-final class RestoredTables {
+public final class RestoredTables {
+    private static final String COPY_MARKER = "restored-copy";
+
+    /** Returns {@code NodeState.has_restored_copy}. */
+    public static boolean hasRestoredCopy(Path pluginDirectory) {
+        return Files.exists(pluginDirectory.resolve(COPY_MARKER));
+    }
+
     /** Returns {@code restored_backup_ids}. After an I/O error, the tables count as not restored, and no restore fails. */
     synchronized Map<String, String> applyRequest(InspectTablesRequest request) {
         try {
             Path file = PluginDirectory.open().getPath().resolve("restored-tables.properties");
+            if (request.getRecordRestoredCopy()) {
+                LedgerFiles.replaceFile(file.resolveSibling(COPY_MARKER), new byte[0]);
+            }
             if (!request.getRestoredBackupId().isEmpty()) {
                 recordRestore(file, request);
             }

@@ -251,6 +251,8 @@ class RecoveryPointIT {
     @Test
     @Order(4)
     void adoptionHoldsTheWindow() {
+        // The previous test has restored with --read-only.
+        assertThat(target.runCli("status").stdout()).contains("another cluster").doesNotContain("adopt");
         target.runJson("repository", "adopt");
         takeBackup(target);
         assertThat(awaitNewPoint(target)).isNotEqualTo(pointId);

@@ -73,7 +73,8 @@ class CloneIT {
             clone.runJson("restore", running, "--include", "shop.orders", "--rename", "shop.orders=shop.copy");
             Orders.checkRows(clone, "shop.copy", 40);
 
-            clone.runJson("repository", "adopt");
+            assertThat(clone.runCli("repository", "adopt").stderr()).contains("still writing");
+            clone.runJson("repository", "adopt", "--yes");
             // The new owner's retention must not expire the backup that the former owner tries to expire.
             clone.runJson("schedule", "pause");
             String adopted = Orders.takeBackup(clone);

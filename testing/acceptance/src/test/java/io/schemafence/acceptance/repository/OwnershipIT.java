@@ -48,7 +48,14 @@ class OwnershipIT {
                     .startsWith(second.getManager(1).getAddress());
             second.runJson("restore", last);
             Orders.checkRows(second, "shop.orders", 20);
-            second.runJson("repository", "adopt");
+            assertThat(second.runCli("status").stdout()).contains("repository adopt");
+            second.runJson("restore", last, "--rename", "shop=copy");
+            assertThat(second.runCli("status").stdout()).contains("another cluster").doesNotContain("adopt");
+            CommandResult unconfirmed = second.runCli("repository", "adopt", "--json");
+            assertThat(unconfirmed.parseJson().path("reason_code").asText()).isEqualTo("confirmation_required");
+            assertThat(unconfirmed.exitCode()).isEqualTo(2);
+            assertBackupRefused(second);
+            second.runJson("repository", "adopt", "--yes");
             String adopted = Orders.takeBackup(second);
             assertThat(second.runCli("status", "--json").parseJson().findValuesAsText("code"))
                     .doesNotContain("recovery_pending", "retention_mismatch");
