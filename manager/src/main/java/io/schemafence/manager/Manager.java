@@ -195,7 +195,9 @@ public final class Manager implements AutoCloseable {
 
     /** Returns whether another cluster owns the repository, and one of its managers still writes to it. Takes up to 10 s. */
     public boolean isOtherOwnerActive() throws InterruptedException {
-        return !backupDependencies.ownership().ownsRepository(repository.getCatalog().read())
+        return !backupDependencies
+                        .ownership()
+                        .ownsRepository(repository.getCatalog().read())
                 && liveness.awaitOwnerHeartbeat();
     }
 

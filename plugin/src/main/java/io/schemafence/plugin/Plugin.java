@@ -1,9 +1,9 @@
 package io.schemafence.plugin;
 
-import io.schemafence.plugin.ddl.RestoredTables;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.ddl.BulkEntryRecorder;
 import io.schemafence.plugin.ddl.GrantGuards;
+import io.schemafence.plugin.ddl.RestoredTables;
 import io.schemafence.plugin.ddl.SchemaHandlers;
 import io.schemafence.plugin.ddl.StaleWriteBlocks;
 import io.schemafence.plugin.fill.FillHandlers;

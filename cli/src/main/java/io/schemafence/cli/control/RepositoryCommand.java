@@ -34,7 +34,9 @@ final class RepositoryCommand {
             }
             getOutput()
                     .printResult(
-                            getClient().sendChange(ApiCall.of("POST", "repository", "adopt").withParameter("confirmed", isPrompted || confirmation.isConfirmed())),
+                            getClient()
+                                    .sendChange(ApiCall.of("POST", "repository", "adopt")
+                                            .withParameter("confirmed", isPrompted || confirmation.isConfirmed())),
                             response -> "The repository now belongs to this cluster.\n"
                                     + Formats.formatLines("Held: ", response.path("held")));
             return ExitCode.SUCCESS;

@@ -1,6 +1,5 @@
 package io.schemafence.manager.api;
 
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.javalin.http.HandlerType;
 import io.schemafence.manager.Manager;
@@ -24,6 +23,7 @@ import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Reads the schemas and serialization headers that a backup has saved. Thread-safe. */
 public final class BackupReader {
@@ -60,9 +61,14 @@ public final class BackupReader {
 
     /** Returns the proven schema without the tables on which a restore of {@code selection} cannot depend. */
     ClusterSchema readProvenSchema(RootManifest root, TableSelection selection) {
+        return readProvenSchema(root, selection::mayMatchKeyspace);
+    }
+
+    /** Returns the proven schema with the tables of {@code system_auth} and of the keyspaces that pass {@code keyspaceFilter}. */
+    ClusterSchema readProvenSchema(RootManifest root, Predicate<String> keyspaceFilter) {
         Map<String, Boolean> matchesByKeyspace = new HashMap<>(Map.of(SystemKeyspaces.AUTH, true));
         return schemas.readKeyspaces(
-                root.getSchema(), keyspace -> matchesByKeyspace.computeIfAbsent(keyspace, selection::mayMatchKeyspace));
+                root.getSchema(), keyspace -> matchesByKeyspace.computeIfAbsent(keyspace, keyspaceFilter::test));
     }
 
     /** Returns which tables the recorded damage affects now, on which nodes. */

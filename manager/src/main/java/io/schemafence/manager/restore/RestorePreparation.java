@@ -84,6 +84,7 @@ final class RestorePreparation {
     private final boolean isOriginalRepository;
     private final CopyScanner copy;
     private final BackupEntry backup;
+    private final LaterSources laterSources;
     private final RootManifest root;
     private final TargetNodes nodes;
     private final SchemaClient schema;
@@ -103,6 +104,7 @@ final class RestorePreparation {
         isOriginalRepository = dependencies.catalog().isOriginal(catalog);
         copy = new CopyScanner(dependencies.store(), catalog);
         backup = findBackup(dependencies.store(), catalog, request);
+        laterSources = new LaterSources(dependencies.store(), catalog, backup);
         root = RootManifests.read(dependencies.store(), backup.requireResult().rootManifest());
         nodes = dependencies.discoverNodes(RETRY_TIMEOUT);
         schema = new SchemaClient(nodes);
@@ -157,8 +159,9 @@ final class RestorePreparation {
         Grants keptGrants = findings.getProblems().isEmpty()
                 ? new GrantClient(nodes, schema).readGrants(filterByAction(plan, Action.REPLACE))
                 : Grants.getDefaultInstance();
-        plan = addGrants(
-                plan, LoopFutures.awaitResult(nodes.getLoop(), savedGrants), grantReader, source, otherRestores);
+        Grants unrevokedGrants = grantReader.selectUnrevokedGrants(
+                id, source, mapping, LoopFutures.awaitResult(nodes.getLoop(), savedGrants), laterSources);
+        plan = addGrants(plan, unrevokedGrants, grantReader, source, otherRestores);
         return new Result(
                 new PreparedRestore(
                         id,
@@ -200,7 +203,8 @@ final class RestorePreparation {
             changedPasswords.addAll(SavedGrants.findChangedPasswords(savedRoles, currentRoles));
         }
         if (!changedPasswords.isEmpty()) {
-            findings.addWarning("The backup's passwords replace those of the existing roles " + changedPasswords);
+            findings.addWarning(
+                    "The backup replaces or deletes the passwords of the existing roles " + changedPasswords);
         }
         return builder.build();
     }

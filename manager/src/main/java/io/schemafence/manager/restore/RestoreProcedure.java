@@ -116,10 +116,7 @@ final class RestoreProcedure {
             fillReachableReplicas();
             views.getFailedTables().forEach(table -> schema.getFailedTables().addTable(table, views.createFailure()));
             RestoreRecords.recordTables(
-                    nodes,
-                    plan,
-                    log,
-                    Set.copyOf(schema.getFailedTables().listTables()));
+                    nodes, plan, log, Set.copyOf(schema.getFailedTables().listTables()));
             if (!schema.getFailedTables().listTables().isEmpty()) {
                 schema.unmarkTables();
                 throw schema.getFailedTables().createFailure();

@@ -25,7 +25,8 @@ final class RestoreRecords {
         InspectTablesRequest.Builder request = InspectTablesRequest.newBuilder()
                 .setMinimumEpoch(plan.getEpoch())
                 .setRestoredBackupId(log.getEntry().backupId().value())
-                .setRecordRestoredCopy(log.isReadOnly() || !plan.getTablesList().stream().allMatch(RestoreRecords::keepsName));
+                .setRecordRestoredCopy(
+                        log.isReadOnly() || !plan.getTablesList().stream().allMatch(RestoreRecords::keepsName));
         plan.getTablesList().stream()
                 .filter(table -> !plan.getSchemaOnly()
                         && !failedTables.contains(table)

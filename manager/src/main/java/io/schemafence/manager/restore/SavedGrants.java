@@ -3,12 +3,14 @@ package io.schemafence.manager.restore;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.estimate.TableLocator;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.Findings;
 import io.schemafence.manager.restore.plan.RestoreSource;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
 import io.schemafence.manager.restore.schema.GrantMapping;
+import io.schemafence.manager.restore.schema.GrantSets;
 import io.schemafence.manager.restore.schema.SchemaClient;
 import io.schemafence.protocol.agent.AssignedRanges;
 import io.schemafence.protocol.agent.KeyspaceStagingPlan;
@@ -20,6 +22,7 @@ import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.format.TokenRanges;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
@@ -27,9 +30,12 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.PasswordVersion;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.RootManifests;
+import io.schemafence.store.StoreException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -37,6 +43,9 @@ import java.util.stream.Stream;
 final class SavedGrants {
     private static final TableName PERMISSIONS_TABLE = new TableName(SystemKeyspaces.AUTH, "role_permissions");
     private static final TableName ROLES_TABLE = new TableName(SystemKeyspaces.AUTH, "roles");
+
+    /** Each costs a read of its grants, and tables that were dropped at different times have different ones. */
+    private static final int MAX_LATER_SOURCE_COUNT = 4;
 
     private final TargetNodes nodes;
     private final SchemaClient schema;
@@ -67,7 +76,7 @@ final class SavedGrants {
                 .toList();
     }
 
-    /** Returns the grants under the target's names. Damage to them gives a warning, because it must not keep the rows from a restore. */
+    /** Returns the grants on the keyspaces of {@code mapping}. Damage to them gives a warning, because it must not keep the rows from a restore. */
     CompletableFuture<Grants> readGrants(RestoreId id, RestoreSource source, GrantMapping mapping) {
         Optional<TableDefinition> table = new SchemaIndex(source.schema()).findTable(PERMISSIONS_TABLE);
         if (table.isEmpty() || mapping.getSourceKeyspaces().isEmpty()) {
@@ -81,8 +90,56 @@ final class SavedGrants {
         }
         return createRequest(id, source, table.get(), mapping.getSourceKeyspaces())
                 .thenCompose(request -> nodes.retryCall(() ->
-                        readOnce(request, "The tables are restored without their grants, which cannot be read: ")))
-                .thenApply(mapping::mapGrants);
+                        readOnce(request, "The tables are restored without their grants, which cannot be read: ")));
+    }
+
+    /**
+     * Returns, under the target's names, those of the {@code saved} grants that the newest later source with their resource
+     * still has. One that cannot be read is ignored, like the sources beyond {@link #MAX_LATER_SOURCE_COUNT}.
+     */
+    Grants selectUnrevokedGrants(
+            RestoreId id, RestoreSource source, GrantMapping mapping, Grants saved, LaterSources laterSources)
+            throws InterruptedException {
+        GrantSets sets = new GrantSets(mapping.selectGrants(saved), source.schema());
+        List<BackupId> laterIds = new ArrayList<>();
+        try {
+            while (laterIds.size() < MAX_LATER_SOURCE_COUNT
+                    && !sets.getUndecidedTableIds().isEmpty()) {
+                Optional<RestoreSource> later =
+                        laterSources.findNewest(sets.getUndecidedTableIds(), sets.getUndecidedKeyspaces());
+                if (later.isEmpty()) {
+                    break;
+                }
+                sets.retainGrants(
+                        readLaterGrants(id, later.get(), sets.getUndecidedKeyspaces()),
+                        later.get().schema());
+                laterIds.add(later.get().id());
+            }
+        } catch (AgentException | StoreException e) {
+            findings.addWarning("The restore may return grants that were revoked after the backup, because those of a"
+                    + " later backup or recovery point cannot be read: " + e.getMessage());
+        }
+        if (sets.getOmittedCount() > 0) {
+            findings.addWarning(sets.getOmittedCount()
+                    + " saved permissions are omitted, because they had been revoked by the time of " + laterIds);
+        }
+        return mapping.mapGrants(sets.getGrants());
+    }
+
+    private Grants readLaterGrants(RestoreId id, RestoreSource later, Set<String> keyspaces)
+            throws InterruptedException {
+        TableDefinition table =
+                new SchemaIndex(later.schema()).findTable(PERMISSIONS_TABLE).orElseThrow();
+        ReadSavedGrantsRequest request = ReadSavedGrantsRequest.newBuilder()
+                .addAllKeyspaces(keyspaces)
+                .setPlan(planWholeTable(id, later, table))
+                .addAllLocations(LoopFutures.awaitResult(
+                        nodes.getLoop(), TableLocator.locateTable(nodes, id, later, table.getId())))
+                .build();
+        return LoopFutures.awaitResult(
+                nodes.getLoop(),
+                nodes.retryCall(() ->
+                        schema.callCoordinator(endpoint -> nodes.getAgents().readSavedGrants(endpoint, request))));
     }
 
     /** Returns the names and passwords of the saved roles. */
@@ -99,7 +156,7 @@ final class SavedGrants {
                         readOnce(request, "A role that the target has dropped stays absent, and cannot be named: ")));
     }
 
-    /** Returns the {@code current} roles whose password a merge of the {@code saved} ones replaces. Two defaults both have the time 0. */
+    /** Returns the {@code current} roles whose password a merge of the {@code saved} ones replaces or deletes. Two defaults both have the time 0. */
     static List<String> findChangedPasswords(Grants saved, Grants current) {
         return current.getRolesList().stream()
                 .filter(saved::containsPasswords)

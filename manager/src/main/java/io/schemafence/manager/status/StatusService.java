@@ -256,8 +256,8 @@ public final class StatusService {
             return false;
         }
         ClusterMatch match = ownership.matchView(owner, view);
-        boolean isCopy = match == ClusterMatch.UNRELATED
-                && view.getStates().stream().anyMatch(NodeState::getHasRestoredCopy);
+        boolean isCopy =
+                match == ClusterMatch.UNRELATED && view.getStates().stream().anyMatch(NodeState::getHasRestoredCopy);
         WriterAuthorization.findDenial(owner, match).ifPresent(denial -> problems.addOwnershipDenial(denial, isCopy));
         return match != ClusterMatch.SAME && match != ClusterMatch.UNCONFIRMED;
     }

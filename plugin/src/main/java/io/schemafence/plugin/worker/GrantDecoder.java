@@ -6,6 +6,7 @@ import io.schemafence.plugin.schema.TypeConverter;
 import io.schemafence.protocol.format.FunctionDefinition;
 import io.schemafence.protocol.plugin.DecodeGrantsRequest;
 import io.schemafence.protocol.schema.Grants;
+import io.schemafence.protocol.schema.PasswordVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,16 @@ final class GrantDecoder {
                                 partition.partitionKey().getKey());
                         RowIterator rows = UnfilteredRowIterators.filter(partition, FBUtilities.nowInSeconds());
                         if (request.getTable().getName().equals("roles")) {
+                            // The merge of a later DROP ROLE deletes the target's role with its password.
+                            if (!partition.partitionLevelDeletion().isLive()) {
+                                grants.putPasswords(
+                                        role,
+                                        PasswordVersion.newBuilder()
+                                                .setTimestampMicros(partition
+                                                        .partitionLevelDeletion()
+                                                        .markedForDeleteAt())
+                                                .build());
+                            }
                             rows.forEachRemaining(row -> addRole(grants, role, row));
                         }
                         while (rows.hasNext()) {

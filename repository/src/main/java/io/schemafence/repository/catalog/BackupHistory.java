@@ -63,7 +63,7 @@ public final class BackupHistory {
         return findNewest(this::hasCompleteRoles);
     }
 
-    private boolean hasCompleteRoles(BackupEntry backup) {
+    public boolean hasCompleteRoles(BackupEntry backup) {
         return backup.hasRestorableTables()
                 && !backup.requireResult().rolesIncomplete()
                 && findUnrestoredPredecessor(backup).isEmpty()

@@ -94,6 +94,13 @@ public final class GrantMapping {
         return List.copyOf(sourceKeyspaces);
     }
 
+    /** Returns those of {@code saved} that the restore writes, still under their saved names. */
+    public List<Grants.Grant> selectGrants(Grants saved) {
+        return saved.getGrantsList().stream()
+                .filter(grant -> mapResource(grant).isPresent())
+                .toList();
+    }
+
     public Grants mapGrants(Grants saved) {
         Grants.Builder mapped = Grants.newBuilder();
         saved.getGrantsList()

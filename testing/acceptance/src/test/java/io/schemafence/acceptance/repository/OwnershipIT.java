@@ -50,7 +50,9 @@ class OwnershipIT {
             Orders.checkRows(second, "shop.orders", 20);
             assertThat(second.runCli("status").stdout()).contains("repository adopt");
             second.runJson("restore", last, "--rename", "shop=copy");
-            assertThat(second.runCli("status").stdout()).contains("another cluster").doesNotContain("adopt");
+            assertThat(second.runCli("status").stdout())
+                    .contains("another cluster")
+                    .doesNotContain("adopt");
             CommandResult unconfirmed = second.runCli("repository", "adopt", "--json");
             assertThat(unconfirmed.parseJson().path("reason_code").asText()).isEqualTo("confirmation_required");
             assertThat(unconfirmed.exitCode()).isEqualTo(2);

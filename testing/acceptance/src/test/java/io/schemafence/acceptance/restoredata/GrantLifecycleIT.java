@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.process.Polling;
 import java.time.Duration;
@@ -193,7 +194,6 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
     }
 
     @Test
-    @ExpectedFailure("permissions after the import of a REVOKE")
     void revocationInANewerBackupWinsOverARestoredGrant() {
         String olderBackupId = createAndBackUpTable("newer", "GRANT MODIFY ON newer.items TO newer");
         executeStatements("REVOKE MODIFY ON newer.items FROM newer");
@@ -211,7 +211,6 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
     }
 
     @Test
-    @ExpectedFailure("permissions after a drop on the target and the import of a REVOKE")
     void revocationInANewerBackupWinsAfterADropOnTheTarget() {
         String olderBackupId = createAndBackUpTable("rehearsed", "GRANT MODIFY ON rehearsed.items TO rehearsed");
         executeStatements("REVOKE MODIFY ON rehearsed.items FROM rehearsed");
@@ -284,6 +283,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
     @Test
     @ExpectedFailure("permissions after REVOKE, GRANT and DROP")
     void restoreOfRolesKeepsARevocationThatAnotherGrantFollowed() {
+        pausePoints();
         String backupId = createAndBackUpTable("regranted");
         executeStatements(
                 "REVOKE SELECT ON regranted.items FROM regranted",
@@ -303,6 +303,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
     @Test
     @ExpectedFailure("permissions after REVOKE and two drops")
     void secondRestoreOfADroppedTableKeepsARevocation() {
+        pausePoints();
         String backupId = createAndBackUpTable("redropped", "GRANT MODIFY ON redropped.items TO redropped");
         executeStatements("REVOKE MODIFY ON redropped.items FROM redropped");
         dropTable("redropped");
@@ -319,6 +320,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
     @Test
     @ExpectedFailure("permissions of a recreated role with the same grant")
     void recreatedRoleGetsAGrantThatItHadAtTheDrop() {
+        pausePoints();
         String backupId = createAndBackUpTable("recreated");
         executeStatements(
                 "DROP ROLE recreated", "CREATE ROLE recreated", "GRANT SELECT ON recreated.items TO recreated");
@@ -329,6 +331,35 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
         assertThat(listPermissions("recreated"))
                 .as("permissions of a recreated role with the same grant")
                 .containsExactly("SELECT <table recreated.items>");
+    }
+
+    /** The histories of the three tests above, with a backup before the drop. */
+    @Test
+    void newestBackupWithTheTableDecidesItsGrants() {
+        String backupId = createAndBackUpTable(
+                "decided",
+                "GRANT CREATE, ALTER ON KEYSPACE decided TO decided",
+                "CREATE ROLE decided_again",
+                "GRANT SELECT ON decided.items TO decided_again");
+        executeStatements(
+                "REVOKE SELECT ON decided.items FROM decided",
+                "GRANT MODIFY ON decided.items TO decided",
+                "REVOKE CREATE ON KEYSPACE decided FROM decided",
+                "DROP ROLE decided_again",
+                "CREATE ROLE decided_again",
+                "GRANT SELECT ON decided.items TO decided_again");
+        Restores.backUpKeyspace(cluster, "stalls");
+        dropTable("decided");
+        executeStatements("DROP KEYSPACE decided");
+        Restores.backUpKeyspace(cluster, "stalls");
+
+        cluster.runJson("restore", backupId, "--include", "decided.*");
+        dropTable("decided");
+        JsonNode restore = cluster.runJson("restore", backupId, "--include", "decided.*");
+
+        assertThat(listPermissions("decided")).containsExactly("ALTER <keyspace decided>");
+        assertThat(listPermissions("decided_again")).containsExactly("SELECT <table decided.items>");
+        assertThat(restore.path("warnings").toString()).contains("1 saved permissions are omitted");
     }
 
     @Test
@@ -403,6 +434,7 @@ class GrantLifecycleIT extends GrantLifecycleSupport {
 
     @Test
     void functionWithAVectorOfAUserTypeGetsItsGrant() {
+        pausePoints();
         String backupId = createAndBackUpTable(
                 "vectors",
                 "CREATE TYPE vectors.point (x int)",

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -26,6 +27,7 @@ abstract class GrantLifecycleSupport {
 
     static TestCluster cluster;
     static CqlSession session;
+    private static boolean arePointsPaused;
 
     @BeforeAll
     static void startCluster() {
@@ -50,6 +52,20 @@ abstract class GrantLifecycleSupport {
                         .putYaml("user_defined_functions_enabled", true)));
         openSession();
         executeStatements(TableRows.createKeyspace("stalls", 1));
+    }
+
+    @AfterEach
+    void resumePoints() {
+        if (arePointsPaused) {
+            arePointsPaused = false;
+            cluster.runJson("schedule", "resume");
+        }
+    }
+
+    /** Until the test ends. A recovery point between a change of grants and a drop would decide the restored grants. */
+    static void pausePoints() {
+        arePointsPaused = true;
+        cluster.runJson("schedule", "pause");
     }
 
     static void openSession() {

@@ -84,6 +84,7 @@ class RepeatedRestoreIT {
             writePassword(source, "operator", "saved", 2000);
             writePassword(source, "rotated", "saved", 1000);
             writePassword(source, "absent", "saved", 1000);
+            source.executeCql("DELETE FROM system_auth.roles USING TIMESTAMP 2000 WHERE role = 'retired'");
             backupId = Restores.backUpKeyspace(source, "shop");
             source.runJson("rate-limit", "1KiB/s");
             String lastTable = Collections.max(
@@ -228,19 +229,20 @@ class RepeatedRestoreIT {
     void rolesNeedConfirmationOnlyIfAnExistingOneWouldGetAnotherPassword() {
         writePassword(target, "operator", "current", 1000);
         writePassword(target, "rotated", "current", 2000);
+        writePassword(target, "retired", "current", 1000);
         String[] arguments = {"restore", backupId, "--include", "system_auth.*", "--roles"};
 
         assertThat(target.runJson(ObjectArrays.concat(arguments, "--dry-run"))
                         .get("changed_passwords")
                         .toString())
-                .isEqualTo("[\"operator\"]");
+                .isEqualTo("[\"operator\",\"retired\"]");
         assertThat(target.runCli(ObjectArrays.concat(arguments, "--json")).stdout())
                 .contains("confirmation_required", "operator");
         assertThat(readPassword("operator")).isEqualTo("current");
         assertThat(target.runJson(ObjectArrays.concat(arguments, "--yes"))
                         .get("warnings")
                         .toString())
-                .contains("[operator]");
+                .contains("[operator, retired]");
         assertThat(Stream.of("operator", "rotated", "absent").map(RepeatedRestoreIT::readPassword))
                 .containsExactly("saved", "current", "saved");
         target.runJson(arguments);
