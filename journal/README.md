@@ -299,6 +299,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 
 ### Adoption and ownership
 
+- [A staging cluster was advised to take production's repository](staging-is-advised-to-adopt.md)
 - [An adoption ignored recovery points](adoption-ignores-points.md)
 - [A false `recovery_pending` after the restore of a point](false-recovery-pending.md)
 - [Another cluster could discard unlisted backups](foreign-discard.md)
@@ -361,6 +362,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 ### Roles and grants
 
 - [Restored CIDR groups were inactive at first](cidr-groups-inactive-after-restore.md)
+- [The newest source with a table decides its grants](grants-as-sets.md)
 - [One denied read gave a restore without grants](denied-read-of-saved-grants.md)
 - [A client's drop during `--replace` kept the grants](drop-during-replace-grants.md)
 - [Dropping a restored table revoked another table's grants](drop-watch-revokes-other-table.md)

@@ -5,7 +5,7 @@ after either of these:
 
 | First restore | Second restore | Status |
 | --- | --- | --- |
-| `latest --roles` | `latest-point --roles --replace` | Open |
+| `latest --roles` | `latest-point --roles --replace` | [Fixed](grants-as-sets.md) |
 | `latest-point --roles` | `latest --include TABLE`, for a table that the point omits | Fixed |
 
 **Cause.** Saved grants are written with a current timestamp, to override the revocation by a drop. That copy hides the point's tombstone.
@@ -27,8 +27,7 @@ so this was removed:
 
 Nor did it help if the target had once dropped a table of that name, as after a rehearsal: the grant then needed a current timestamp.
 
-No timestamp alone can be right, because the grant must win over a drop and lose to a `REVOKE` that precedes that drop. A fix has to record which cells a restore wrote, and apply a backup's cell tombstones to them
-after the import of `--roles`. That was not tried.
+No timestamp alone can be right, because the grant must win over a drop and lose to a `REVOKE` that precedes that drop. So the first restore now [omits what a newer source lacks](grants-as-sets.md).
 
 **Test.** In `GrantLifecycleIT`, `restoreWithoutRolesUndoesTheDropButNotAnEarlierRevocation` shows the fix. `tombstoneOlderThanGcGraceHidesNoRestoredGrant`, `dropInANewerBackupKeepsARestoredGrant` and
-`grantInANewerBackupWinsOverARevocation` fail with the removed attempt. `revocationInANewerBackupWinsOverARestoredGrant` and `revocationInANewerBackupWinsAfterADropOnTheTarget` are expected to fail.
+`grantInANewerBackupWinsOverARevocation` fail with the removed attempt. `revocationInANewerBackupWinsOverARestoredGrant` and `revocationInANewerBackupWinsAfterADropOnTheTarget` show the fix of the first order.

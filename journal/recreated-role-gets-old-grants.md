@@ -12,6 +12,6 @@ and one with `--rename`, gave the new role the former one's grants on the table 
 **Cost.** One read for each role. It names the rows, because a role that has created many dropped tables can exceed `tombstone_failure_threshold`. A role that was dropped by mistake and
 created again needs a new `GRANT`. The evidence ends when compaction purges the tombstone, after 90 days at the earliest.
 
-**Still open.** An independent tester gave the new role the same grants before the table's drop. The restore omits them too, and no warning names them: the drop's row tombstone does not show which permissions it deleted.
+**Still open,** unless [a backup or point precedes the drop](grants-as-sets.md). An independent tester gave the new role the same grants before the table's drop. The restore omits them too, and no warning names them: the drop's row tombstone does not show which permissions it deleted.
 
 **Test.** `GrantLifecycleIT.restoreOfRolesGivesARecreatedRoleNoFormerGrant` and `restoreWithoutRolesGivesARecreatedRoleNoFormerGrant`. `recreatedRoleGetsAGrantThatItHadAtTheDrop` is expected to fail.

@@ -10,7 +10,7 @@ shows neither, so `RevokedPermissions` reads a quorum of replicas directly, and 
 tombstone. The second restore of an unfinished table had the same fault, and does the same. The cost is one read for each
 role. `--dry-run` still lists the omitted permissions.
 
-Still open: another `GRANT` on that table puts the role back into the index. The drop then deletes the row, which discards
+Still open, unless [a backup or point follows the `REVOKE`](grants-as-sets.md): another `GRANT` on that table puts the role back into the index. The drop then deletes the row, which discards
 the cell tombstone, so the target keeps no evidence of the `REVOKE`. The drop deletes the index's partition too, so both tables are as after a plain
 drop. Omitting every grant that a row tombstone hides would therefore omit all grants of every dropped table, which a restore promises to return.
 A restore of the role's other permissions puts it back into the index too, so a second drop and restore have the same effect.

@@ -7,7 +7,7 @@
 cluster with such a node gets a remedy without the command. The record is permanent: after a rehearsal, a real recovery finds the command in the manual and in
 the refusal of a backup. A cluster that has the owner's disks keeps the advice, because an owner restores under other names too, and may then move.
 
-**The guard.** Without a confirmation, the manager lists the owner's heartbeats for up to 10 s, which is two idle intervals, and refuses if one changes.
+**The guard.** Without a confirmation, the manager lists the owner's heartbeats for up to 15 s, which is three idle intervals, and refuses if one changes.
 
 | Option | Why not |
 | --- | --- |
@@ -15,6 +15,6 @@ the refusal of a backup. A cluster that has the owner's disks keeps the advice, 
 | The age of the newest backup or heartbeat | Compares two machines' clocks |
 | The manager's own count of silent polls | A manager that has just started takes a dead owner for alive, and that is the case of a disaster |
 
-**Cost.** 10 s for an adoption without `--yes`, if the former managers were not stopped in an orderly way. An owner whose managers are all down or stalled is not protected.
+**Cost.** 15 s for an adoption without `--yes`, if the former managers were not stopped in an orderly way. An owner whose managers are all down or stalled is not protected.
 
 **Tests.** `OwnershipIT.secondClusterWithTheSameNameAndHostIdIsRefusedUntilItAdopts`, `CloneIT`, and `RecoveryPointIT.adoptionHoldsTheWindow`.

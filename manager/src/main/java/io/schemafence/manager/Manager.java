@@ -193,7 +193,7 @@ public final class Manager implements AutoCloseable {
         return statusService;
     }
 
-    /** Returns whether another cluster owns the repository, and one of its managers still writes to it. Takes up to 10 s. */
+    /** Returns whether another cluster owns the repository, and one of its managers still writes to it. Takes up to 15 s. */
     public boolean isOtherOwnerActive() throws InterruptedException {
         return !backupDependencies
                         .ownership()

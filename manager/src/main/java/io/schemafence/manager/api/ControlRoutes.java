@@ -54,7 +54,7 @@ final class ControlRoutes {
                 Route.of(HandlerType.POST, "/expirations", this::expireBackups).requireMount(manager.getRepository()),
                 Route.of(HandlerType.DELETE, "/retention/managers/{id}", this::forgetManager)
                         .requireMount(manager.getRepository()),
-                Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository),
+                Route.of(HandlerType.POST, "/repository/adopt", this::adoptRepository, "confirmed"),
                 Route.of(HandlerType.POST, "/repository/discard-unlisted", this::discardUnlistedWriters)
                         .requireMount(manager.getRepository()),
                 Route.of(HandlerType.GET, "/audit", this::readAuditLog, "limit", "before"));

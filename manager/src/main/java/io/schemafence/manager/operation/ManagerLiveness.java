@@ -123,10 +123,10 @@ public final class ManagerLiveness {
                 .toList();
     }
 
-    /** Returns whether another manager of the owner sends a heartbeat within two idle intervals. Without any, it returns at once. */
+    /** Returns whether another manager of the owner sends a heartbeat within three idle intervals. Without any, it returns at once. */
     public boolean awaitOwnerHeartbeat() throws InterruptedException {
         Map<String, String> first = readOwnerVersions();
-        for (int pollCount = 0; !first.isEmpty() && pollCount < 2 * IDLE_CALL_INTERVAL; pollCount++) {
+        for (int pollCount = 0; !first.isEmpty() && pollCount < 3 * IDLE_CALL_INTERVAL; pollCount++) {
             Thread.sleep(OperationRunner.POLL_INTERVAL.toMillis());
             if (!first.entrySet().containsAll(readOwnerVersions().entrySet())) {
                 return true;
