@@ -91,13 +91,18 @@ public final class ManagerClient {
 
     /** Like {@link #sendRequest(ApiCall)}, but a manager that handles an attempt late does not apply it over a later change. */
     public JsonNode sendChange(ApiCall call) throws InterruptedException {
+        return sendChange(call, FIRST_RESPONSE_TIMEOUT);
+    }
+
+    /** Like {@link #sendChange(ApiCall)}, for a call that can take up to {@code expectedDuration} on a healthy manager. */
+    public JsonNode sendChange(ApiCall call, Duration expectedDuration) throws InterruptedException {
         long position = sendRequest(ApiCall.of("GET", "audit")
                         .withParameter("limit", 1)
                         .withHeaders(Map.of(ChangePrecondition.POSITION_QUERY_HEADER, "true")))
                 .path(0)
                 .path("position")
                 .asLong();
-        return sendRequest(call.withHeaders(Map.of(ChangePrecondition.POSITION_HEADER, Long.toString(position))));
+        return sendRequest(call.withHeaders(Map.of(ChangePrecondition.POSITION_HEADER, Long.toString(position))), expectedDuration);
     }
 
     /** One manager alone may be cut off from the store or from the agents, or lack a key or a local file. */

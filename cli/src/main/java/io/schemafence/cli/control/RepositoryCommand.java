@@ -1,5 +1,6 @@
 package io.schemafence.cli.control;
 
+import java.time.Duration;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.Confirmation;
 import io.schemafence.cli.command.ExitCode;
@@ -19,6 +20,9 @@ final class RepositoryCommand {
             description =
                     "Give the repository to this cluster, shut out the old one, and hold its last restorable backup.")
     static final class AdoptRepository extends Subcommand {
+        /** The manager may first watch the owner's heartbeats. */
+        private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
         @Mixin
         Confirmation confirmation = new Confirmation();
 
@@ -36,7 +40,7 @@ final class RepositoryCommand {
                     .printResult(
                             getClient()
                                     .sendChange(ApiCall.of("POST", "repository", "adopt")
-                                            .withParameter("confirmed", isPrompted || confirmation.isConfirmed())),
+                                            .withParameter("confirmed", isPrompted || confirmation.isConfirmed()), RESPONSE_TIMEOUT),
                             response -> "The repository now belongs to this cluster.\n"
                                     + Formats.formatLines("Held: ", response.path("held")));
             return ExitCode.SUCCESS;

@@ -32,7 +32,7 @@ class PointAdoptionIT {
             String newestId = target.runJson("show", "latest-point").path("id").asText();
             operator.createTables("shop", "orders");
             target.executeCql("INSERT INTO shop.orders (id) VALUES (2) USING TIMESTAMP 1000");
-            target.runJson("repository", "adopt");
+            target.runJson("repository", "adopt", "--yes");
             assertThat(operator.readProblems("recovery_pending")).contains("schemafence restore " + newestId);
             operator.takeBackup();
             operator.awaitNewPoint();

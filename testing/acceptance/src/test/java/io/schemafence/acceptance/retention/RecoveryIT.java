@@ -48,7 +48,7 @@ class RecoveryIT {
             SoftAssertions softly = new SoftAssertions();
             softly.assertThat(operator.readProblems("foreign_repository"))
                     .containsSubsequence("schemafence restore", "repository adopt");
-            target.runJson("repository", "adopt");
+            target.runJson("repository", "adopt", "--yes");
             target.runJson("schedule", "resume");
             operator.takeBackup();
             target.runJson("expire", "--yes");
@@ -104,7 +104,7 @@ class RecoveryIT {
         try (TestCluster target = targetStart.join()) {
             ClusterOperator operator = new ClusterOperator(target);
             operator.createTables("shop", "orders", "migrations");
-            target.runJson("repository", "adopt");
+            target.runJson("repository", "adopt", "--yes");
             operator.takeBackup();
             assertThat(operator.readProblems("recovery_pending")).contains(lastId, "--replace");
             assertLatestIsRefused(target, lastId);
