@@ -102,7 +102,9 @@ public final class ManagerClient {
                 .path(0)
                 .path("position")
                 .asLong();
-        return sendRequest(call.withHeaders(Map.of(ChangePrecondition.POSITION_HEADER, Long.toString(position))), expectedDuration);
+        return sendRequest(
+                call.withHeaders(Map.of(ChangePrecondition.POSITION_HEADER, Long.toString(position))),
+                expectedDuration);
     }
 
     /** One manager alone may be cut off from the store or from the agents, or lack a key or a local file. */

@@ -1,12 +1,12 @@
 package io.schemafence.cli.control;
 
-import java.time.Duration;
 import io.schemafence.cli.client.ApiCall;
 import io.schemafence.cli.command.Confirmation;
 import io.schemafence.cli.command.ExitCode;
 import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -39,8 +39,11 @@ final class RepositoryCommand {
             getOutput()
                     .printResult(
                             getClient()
-                                    .sendChange(ApiCall.of("POST", "repository", "adopt")
-                                            .withParameter("confirmed", isPrompted || confirmation.isConfirmed()), RESPONSE_TIMEOUT),
+                                    .sendChange(
+                                            ApiCall.of("POST", "repository", "adopt")
+                                                    .withParameter(
+                                                            "confirmed", isPrompted || confirmation.isConfirmed()),
+                                            RESPONSE_TIMEOUT),
                             response -> "The repository now belongs to this cluster.\n"
                                     + Formats.formatLines("Held: ", response.path("held")));
             return ExitCode.SUCCESS;
