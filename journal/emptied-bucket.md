@@ -11,4 +11,7 @@ so the old backups were `not_found`.
 We first wanted to reuse the directory's test for a repository, which includes the probe object. A manager that keeps running after
 the deletion writes the probe again at its next check, so that test would pass for an emptied bucket.
 
+**A new cluster** has no agent that has seen the repository, so after the loss of both the cluster and the objects it still started a catalog. The manager now also sends HEAD
+for the descriptor, whose 404 has the header `x-amz-delete-marker` in a versioned bucket. Unlike a listing of versions, that needs no further permission.
+
 **Cost.** A new bucket repository is created only once a seed agent answers.

@@ -67,6 +67,16 @@ public final class Repository implements AutoCloseable {
         return new Repository(openRawStore(settings, creationCheck), settings, creationCheck);
     }
 
+    /** Returns whether a versioned bucket has a deleted repository at this address, which removing the delete markers would bring back. */
+    public static boolean isDeleted(RepositorySettings settings) {
+        if (settings.uri().getScheme().equals("file")) {
+            return false;
+        }
+        try (S3ObjectStore bucket = new S3ObjectStore(settings.uri(), settings.s3())) {
+            return bucket.hasDeleteMarker(RepositoryDescriptor.KEY);
+        }
+    }
+
     /** Opens only the store, for an agent, without a request. Writes fail until a manager has created the repository. */
     public static ObjectStore openStore(RepositorySettings settings) {
         return new ValidatingObjectStore(openRawStore(settings, () -> {}), settings, null);

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 
-/** Tells a bare mount point or an emptied bucket from a new repository, by the {@link CatalogMarks marks} of the seed agents. Thread-safe. */
+/** Tells a bare mount point or an emptied bucket from a new repository, by the {@link CatalogMarks marks} of the seed agents and by delete markers. Thread-safe. */
 public final class RepositoryCreationGuard {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -30,15 +30,17 @@ public final class RepositoryCreationGuard {
     private final Set<Thread> adoptingThreads = ConcurrentHashMap.newKeySet();
     private final List<String> seeds;
     private final GrpcAgentClient agents;
+    private final RepositorySettings settings;
     private final String location;
 
     public RepositoryCreationGuard(List<String> seeds, GrpcAgentClient agents, RepositorySettings repository) {
         this.seeds = List.copyOf(seeds);
         this.agents = agents;
+        settings = repository;
         location = repository.formatLocation();
     }
 
-    /** Throws a retryable {@link StoreException} unless an agent answers, and none has seen a repository at this address. */
+    /** Throws a retryable {@link StoreException} unless an agent answers, and neither one of them nor the bucket has seen a repository at this address. */
     public void checkCreation() {
         if (adoptingThreads.contains(Thread.currentThread())) {
             return;
@@ -57,7 +59,8 @@ public final class RepositoryCreationGuard {
                     "There is no repository at " + location + ". It is created once one of the agents " + seeds
                             + " confirms that the cluster has never used that address");
         }
-        if (marks.stream().anyMatch(mark -> CatalogMarks.hasLocation(mark, location))) {
+        if (marks.stream().anyMatch(mark -> CatalogMarks.hasLocation(mark, location))
+                || Repository.isDeleted(settings)) {
             throw new StoreException(
                     StoreErrorKind.TRANSIENT,
                     "The cluster's repository is missing from " + location

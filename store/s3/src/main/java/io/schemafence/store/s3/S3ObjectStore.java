@@ -189,6 +189,22 @@ public final class S3ObjectStore implements ObjectStore {
         });
     }
 
+    /** Returns whether the current version of {@code key} is a delete marker. It needs no permission to list versions. */
+    public boolean hasDeleteMarker(String key) {
+        return execute("look for a delete marker of", key, () -> {
+            try {
+                client.headObject(request -> request.bucket(bucket).key(resolveKey(key)));
+                return false;
+            } catch (NoSuchKeyException e) {
+                return e.awsErrorDetails()
+                        .sdkHttpResponse()
+                        .firstMatchingHeader("x-amz-delete-marker")
+                        .filter(Boolean::parseBoolean)
+                        .isPresent();
+            }
+        });
+    }
+
     @Override
     public Stream<StoredObject> list(String prefix) {
         return listAfter(prefix, null);
