@@ -6,6 +6,7 @@ import accord.primitives.Ranges;
 import accord.primitives.Timestamp;
 import accord.primitives.TxnId;
 import accord.utils.async.AsyncChain;
+import com.google.common.base.Stopwatch;
 import io.schemafence.plugin.node.ClusterMembers;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -46,12 +47,15 @@ final class AccordSync implements TableCompletion {
 
     private final TableId tableId;
     private final long epoch;
-    private final long startNanos = System.nanoTime();
     private final long deadlineNanos;
     private final List<RangeSync> pendingRanges = new ArrayList<>();
     private @Nullable Future<TxnId> bound;
     private boolean hasLoggedDelay;
-    private long nextPollNanos = startNanos;
+
+    /** Runs from the time at which the bound is older than the lag. */
+    private final Stopwatch turnStopwatch = Stopwatch.createUnstarted();
+
+    private long nextPollNanos = System.nanoTime();
     private String failure = "no quorum applied Accord's sync point in time";
 
     /** The ranges among whose live replicas this node has one rank. */
@@ -64,7 +68,7 @@ final class AccordSync implements TableCompletion {
 
         RangeSync(Ranges ranges, int rank) {
             this.ranges = ranges;
-            delay = rank == 0 ? Duration.ZERO : getLag().plus(DELAY_PER_RANK.multipliedBy(rank));
+            delay = DELAY_PER_RANK.multipliedBy(rank);
         }
     }
 
@@ -122,6 +126,9 @@ final class AccordSync implements TableCompletion {
                 TxnId newest = bound.getNow();
                 Duration age = Duration.of(AccordService.instance().node().now() - newest.hlc(), ChronoUnit.MICROS);
                 if (age.compareTo(getLag()) > 0) {
+                    if (!turnStopwatch.isRunning()) {
+                        turnStopwatch.start();
+                    }
                     pendingRanges.removeIf(sync -> pollSyncPoint(sync, newest));
                 } else if (!hasLoggedDelay) {
                     hasLoggedDelay = true;
@@ -142,7 +149,7 @@ final class AccordSync implements TableCompletion {
     }
 
     private boolean pollSyncPoint(RangeSync sync, TxnId newest) {
-        if (System.nanoTime() - startNanos < sync.delay.toNanos()) {
+        if (turnStopwatch.elapsed().compareTo(sync.delay) < 0) {
             return false;
         }
         if (sync.result == null || hasFailed(sync.result)) {
