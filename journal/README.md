@@ -394,7 +394,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Without a schedule, `status` did not report a pause](pause-without-schedule.md)
 - [The removal steps left a node unable to start](removal-with-javaagent.md)
 - [A used ID with another request returned the earlier success](reused-id-returns-earlier-result.md)
-- [The manager keeps an endpoint at which the agent no longer listens](stale-agent-endpoint-after-restart.md)
+- [The manager kept an endpoint at which the agent no longer listened](stale-agent-endpoint-after-restart.md)
 - [`status` is clean while a node is never saved](status-clean-while-node-is-never-saved.md)
 - [`status` is clean while every restore is refused](status-clean-while-restores-are-refused.md)
 - [A change of keys or tokens replaced a symbolic link](symbolic-links-to-keys-and-tokens.md)

@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.plugin.ClusterMember;
+import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.plugin.NodeStateRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -68,7 +69,24 @@ final class AgentEndpoints {
                 || members.stream().allMatch(member -> !member.getAlive() || isResolved(member)));
     }
 
-    /** Private addresses and host IDs repeat across networks, so the answer must have the member's broadcast address. */
+    /** After a failed call, switches to the member's other address if its agent answers there. It does not wait. */
+    void probeOtherEndpoint(ClusterMember member, String failedEndpoint) {
+        if (listCandidates(member).contains(failedEndpoint)) {
+            HostId hostId = getHostId(member);
+            for (String endpoint : listCandidates(member)) {
+                if (!endpoint.equals(failedEndpoint)) {
+                    var unused = agents.getNodeState(
+                                    endpoint, NodeStateRequest.getDefaultInstance(), REPEATED_PROBE_TIMEOUT)
+                            .thenAccept(state -> {
+                                if (isStateOf(member, state)) {
+                                    endpointsByHostId.replace(hostId, failedEndpoint, endpoint);
+                                }
+                            });
+                }
+            }
+        }
+    }
+
     private CompletableFuture<Void> probeEndpoint(String endpoint, Map<HostId, ClusterMember> membersByHostId) {
         Duration timeout = seedsWithPort.contains(endpoint) || probedAddresses.add(endpoint)
                 ? FIRST_PROBE_TIMEOUT
@@ -77,10 +95,16 @@ final class AgentEndpoints {
                 .thenAccept(state -> {
                     HostId hostId = HostId.fromBytes(state.getHostId());
                     ClusterMember member = membersByHostId.get(hostId);
-                    if (member != null && member.getAddress().equals(state.getAddress())) {
+                    if (member != null && isStateOf(member, state)) {
                         endpointsByHostId.putIfAbsent(hostId, endpoint);
                     }
                 });
+    }
+
+    /** Private addresses and host IDs repeat across networks, so the answer must have the member's broadcast address. */
+    private static boolean isStateOf(ClusterMember member, NodeState state) {
+        return member.getHostId().equals(state.getHostId())
+                && member.getAddress().equals(state.getAddress());
     }
 
     private boolean isResolved(ClusterMember member) {

@@ -175,13 +175,22 @@ public final class Cluster {
                 .setKnownTruncationDigest(known.getTruncationDigest())
                 .addAllPurges(purges)
                 .build();
-        return agents.getNodeState(getEndpoint(member), request, timeout)
-                .thenApply(answer -> recordState(member, known, answer));
+        return callMember(member, request, timeout).thenApply(answer -> recordState(member, known, answer));
     }
 
     /** Completes once the member's Cassandra process has answered. The result says nothing else. */
     public CompletableFuture<NodeState> probeNode(ClusterMember member, Duration timeout) {
-        return agents.getNodeState(getEndpoint(member), PROBE_REQUEST, timeout);
+        return callMember(member, PROBE_REQUEST, timeout);
+    }
+
+    private CompletableFuture<NodeState> callMember(ClusterMember member, NodeStateRequest request, Duration timeout) {
+        String endpoint = getEndpoint(member);
+        CompletableFuture<NodeState> answer = agents.getNodeState(endpoint, request, timeout);
+        var unused = answer.exceptionally(failure -> {
+            endpoints.probeOtherEndpoint(member, endpoint);
+            return NodeState.getDefaultInstance();
+        });
+        return answer;
     }
 
     /** Notes that a backup or recovery point has waited for {@code member} in vain. */

@@ -2,7 +2,6 @@ package io.schemafence.manager.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.junit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +24,6 @@ class AgentEndpointsTest {
 
     /** journal/stale-agent-endpoint-after-restart.md */
     @Test
-    @ExpectedFailure("endpoints after the agent's restart")
     void followsAgentFromTheListenAddressToTheBroadcastAddress() throws InterruptedException {
         FakeRing ring = new FakeRing("disk", "public");
         Cluster cluster = ring.connect();
