@@ -15,6 +15,8 @@
 The node still counts for the table: it could acknowledge no write to the new one before the request. A creation after every snapshot's epoch is not reported, so that a backup which
 precedes the drop on all nodes keeps the rows. Only consecutive epochs give a creation, since a false one would omit live rows.
 
-**Limit.** The capturing node does not know the creations that precede its plugin's start, or that it skipped with a metadata snapshot. A replica that is still behind such a one is saved as before.
+**Entries that the capturing node has not seen.** It knows no creation before its plugin's start, or among the entries that it skipped with a metadata snapshot. But a table whose
+`TableMetadata.epoch` is not above a snapshot's epoch was certainly created before that snapshot. For any other table that changed in such a gap, the older snapshot omits the table,
+and its node does not count for it, because the table may only have been altered. That costs one replica of those tables, and only while a node lags for longer than another takes to restart.
 
-**Test.** `SlowDropIT.stalledNodeDoesNotReturnTheRowsOfATableWhoseIdWasUsedAgain`.
+**Test.** `SlowDropIT.stalledNodeDoesNotReturnTheRowsOfATableWhoseIdWasUsedAgain` and `stalledNodeDoesNotCountForATableWhoseCreationNoCapturingNodeHasSeen`.

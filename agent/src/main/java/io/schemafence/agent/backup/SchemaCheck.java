@@ -69,8 +69,13 @@ final class SchemaCheck {
         }
 
         // The barrier can miss a drop that this node had begun to apply. The node then lacks the rows of a table of the
-        // backup.
-        pinned.getDroppedTableIdsList().stream()
+        // backup, as it may after an uncertain creation.
+        Stream.concat(
+                        pinned.getDroppedTableIdsList().stream(),
+                        streamLaterCreations(request, pinned)
+                                .filter(TableCreation::getUncertain)
+                                .map(TableCreation::getTableId))
+                .distinct()
                 .filter(id -> schema.findTable(id).isPresent())
                 .forEach(manifest::addUnsavedTableIds);
 
@@ -103,10 +108,13 @@ final class SchemaCheck {
     static Set<ByteString> listOmittedIds(FinishAttemptRequest request, PinnedSnapshot pinned) {
         return Stream.concat(
                         request.getOmittedTableIdsList().stream(),
-                        request.getTableCreationsList().stream()
-                                .filter(creation -> creation.getEpoch() > pinned.getStartEpoch())
-                                .map(TableCreation::getTableId))
+                        streamLaterCreations(request, pinned).map(TableCreation::getTableId))
                 .collect(Collectors.toSet());
+    }
+
+    private static Stream<TableCreation> streamLaterCreations(FinishAttemptRequest request, PinnedSnapshot pinned) {
+        return request.getTableCreationsList().stream()
+                .filter(creation -> creation.getEpoch() > pinned.getStartEpoch());
     }
 
     private static Optional<IndexedSchema> findProvenSchema(SchemaStore schemas, FinishAttemptRequest request) {

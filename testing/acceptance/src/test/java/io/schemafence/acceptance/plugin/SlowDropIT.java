@@ -97,19 +97,29 @@ class SlowDropIT {
 
     @Test
     void stalledNodeDoesNotReturnTheRowsOfATableWhoseIdWasUsedAgain() {
-        long stalledEpoch = startStalledDrop("reused", List.of(cluster.getNode(3)));
-        UUID tableId = cluster.executeOnNode(
-                        1,
-                        ConsistencyLevel.ONE,
-                        "SELECT id FROM system_schema.tables WHERE keyspace_name = 'reused' AND table_name = 'items'")
-                .one()
-                .getUuid(0);
-        executeOnFirstNode(
-                "DROP TABLE reused.items", "CREATE TABLE reused.items (id int PRIMARY KEY) WITH id = " + tableId);
-        Polling.waitUntil("node 2 has the new table", () -> cluster.getNode(2).getEpoch() == stalledEpoch + 3);
-        cluster.executeOnNode(1, ConsistencyLevel.QUORUM, "INSERT INTO reused.items (id) VALUES (-1)");
+        long stalledEpoch = reuseTableIdWithoutThirdNode("reused");
 
         assertThat(backUpAndRestore("reused", stalledEpoch)).containsExactly(-1);
+    }
+
+    /** The other nodes restart after the creation, so they know only that the table has changed. */
+    @Test
+    void stalledNodeDoesNotCountForATableWhoseCreationNoCapturingNodeHasSeen() {
+        long stalledEpoch = reuseTableIdWithoutThirdNode("unseen");
+        for (CassandraNode node : List.of(cluster.getNode(1), cluster.getNode(2))) {
+            node.stop();
+            node.start();
+            node.getJmx().createMBean(STALL, "io.schemafence.testnode.RequestStall");
+        }
+        cluster.awaitConnectivity();
+
+        JsonNode backup = cluster.runJson("backup", "--include", "unseen.*", "--require-all-replicas");
+
+        assertThat(cluster.getNode(3).getEpoch()).isEqualTo(stalledEpoch);
+        assertThat(backup.get("missing_nodes")).isEmpty();
+        endStalls();
+        assertThat(RestoredKeys.readKeys(cluster, RestoredKeys.restoreKeyspace(cluster, backup, "unseen") + ".items"))
+                .containsExactly(-1);
     }
 
     @Test
@@ -124,6 +134,24 @@ class SlowDropIT {
         long stalledEpoch = startStalledStatement("half", List.of(cluster.getNode(3)), "DROP KEYSPACE half");
 
         assertThat(backUpAndRestore("kept", stalledEpoch)).hasSize(ROW_COUNT);
+    }
+
+    /** Returns the epoch at which node 3 is stalled. The new table has only the key -1. */
+    private long reuseTableIdWithoutThirdNode(String keyspace) {
+        long stalledEpoch = startStalledDrop(keyspace, List.of(cluster.getNode(3)));
+        UUID tableId = cluster.executeOnNode(
+                        1,
+                        ConsistencyLevel.ONE,
+                        "SELECT id FROM system_schema.tables WHERE keyspace_name = '" + keyspace
+                                + "' AND table_name = 'items'")
+                .one()
+                .getUuid(0);
+        executeOnFirstNode(
+                "DROP TABLE " + keyspace + ".items",
+                "CREATE TABLE " + keyspace + ".items (id int PRIMARY KEY) WITH id = " + tableId);
+        Polling.waitUntil("node 2 has the new table", () -> cluster.getNode(2).getEpoch() == stalledEpoch + 3);
+        cluster.executeOnNode(1, ConsistencyLevel.QUORUM, "INSERT INTO " + keyspace + ".items (id) VALUES (-1)");
+        return stalledEpoch;
     }
 
     /** Returns the epoch before the drop. A drop waits for the table's open reads after it has removed the store. */
