@@ -1,7 +1,6 @@
 package io.schemafence.manager.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.Optional;
@@ -51,13 +50,16 @@ class RestoreSimulationTest {
 
     @Test
     void delayedDropLosesNoRowThatARestartedNodeImported() {
-        // This seed replaces a table while every node is reachable.
-        long seed = 17;
         Consumer<SimulatedTarget> setup = target -> target.delaysNextDrop = true;
 
-        assertThat(RestoreScenario.runSeed(seed, PlantedRestoreBug.NONE, setup)).containsKey("completed REPLACE");
-        assertThatThrownBy(() -> RestoreScenario.runSeed(seed, PlantedRestoreBug.DROP_IGNORES_LEASE, setup))
-                .hasMessageContaining("lost an acknowledged write");
+        // Every change of a backup's requests changes a seed's faults. runSeed checks each seed that this visits.
+        assertThat(LongStream.range(0, 500)
+                        .filter(seed -> RestoreScenario.runSeed(seed, PlantedRestoreBug.NONE, setup)
+                                .containsKey("completed REPLACE"))
+                        .mapToObj(seed -> findViolation(seed, PlantedRestoreBug.DROP_IGNORES_LEASE, setup))
+                        .anyMatch(message -> message.contains("lost an acknowledged write")))
+                .as("a replacement that completes loses a write only if the drop ignores its lease")
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -76,7 +78,7 @@ class RestoreSimulationTest {
     void plantedBugIsCaught(PlantedRestoreBug bug, String expectedViolation) {
         Optional<String> violation = LongStream.range(0, 2_000)
                 .parallel()
-                .mapToObj(seed -> findViolation(seed, bug))
+                .mapToObj(seed -> findViolation(seed, bug, target -> {}))
                 .filter(message -> message.contains(expectedViolation))
                 .findAny();
 
@@ -85,9 +87,9 @@ class RestoreSimulationTest {
                 bug + ": " + violation.orElseThrow().lines().findFirst().orElseThrow());
     }
 
-    private static String findViolation(long seed, PlantedRestoreBug bug) {
+    private static String findViolation(long seed, PlantedRestoreBug bug, Consumer<SimulatedTarget> setup) {
         try {
-            RestoreScenario.runSeed(seed, bug);
+            RestoreScenario.runSeed(seed, bug, setup);
             return "";
         } catch (AssertionError e) {
             return e.getMessage();
