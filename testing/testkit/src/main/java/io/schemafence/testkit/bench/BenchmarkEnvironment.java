@@ -19,6 +19,7 @@ import io.schemafence.testkit.dataset.StreamPrefix;
 import io.schemafence.testkit.fault.TcpProxy;
 import io.schemafence.testkit.process.Directories;
 import io.schemafence.testkit.process.JvmProfile;
+import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
 import io.schemafence.testkit.process.Unchecked;
 import io.schemafence.testkit.s3.MinioServer;
@@ -35,9 +36,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class BenchmarkEnvironment implements AutoCloseable {
     private static final int NODE_PROCESSOR_COUNT = 4;
     private static final int LARGE_NODE_PROCESSOR_COUNT = 16;
+    private static final int RANDOM_TOKEN_COUNT = 16;
     private static final double LATENCY_SIGMA = 0.5;
 
     private final BenchmarkSettings settings;
@@ -61,6 +65,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     private final LocalCluster source;
     private Supplier<JsonNode> requester;
     private int nextStreamId;
+    private boolean targetHasOtherTokens;
 
     /** Starts no process, so that the caller can first arrange for {@link #close} on Ctrl-C. */
     public BenchmarkEnvironment(BenchmarkSettings settings, Report report) throws IOException {
@@ -171,13 +176,25 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     }
 
     Peer createPeer(Peer.Tool tool) {
+        return createPeers(tool).get(0);
+    }
+
+    /** Returns one for each node of the source, with a repository of its own. */
+    List<Peer> createPeers(Peer.Tool tool) {
         S3Server peerServer = requireNonNull(server);
-        return new Peer(
-                tool,
-                source.getNode(1),
-                peerServer.getEndpoint(),
-                S3Server.BUCKET + "/" + tool,
-                peerServer.getClientEnvironment());
+        return source.getNodes().stream()
+                .map(node -> new Peer(
+                        tool,
+                        node,
+                        peerServer.getEndpoint(),
+                        S3Server.BUCKET + "/" + tool + "/" + node.getAddress(),
+                        peerServer.getClientEnvironment()))
+                .toList();
+    }
+
+    /** Sets whether the next targets of {@link Scenario#LARGE_RESTORE} have other random tokens than the source. */
+    void setTargetHasOtherTokens(boolean value) {
+        targetHasOtherTokens = value;
     }
 
     /** Deletes what {@code tool} has stored and cached, so that its next backup is a first one. */
@@ -282,16 +299,22 @@ public final class BenchmarkEnvironment implements AutoCloseable {
             BiConsumer<LocalCluster, RowClient> restore) {
         runOnEmptyCluster((target, client) -> {
             double startCpuSeconds = getCpuSeconds(target);
-            double nodeStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getNode(1));
-            double agentStartCpuSeconds = ProcessUsage.getCpuSeconds(target.getAgent(1));
+            double nodeStartCpuSeconds = getMeanCpuSeconds(target.getNodes());
+            double agentStartCpuSeconds = getMeanCpuSeconds(target.getAgents());
             report.measureSeconds(name, () -> restore.accept(target, client));
             report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
-            report.addSample(name + " node CPU s", ProcessUsage.getCpuSeconds(target.getNode(1)) - nodeStartCpuSeconds);
-            report.addSample(
-                    name + " agent CPU s", ProcessUsage.getCpuSeconds(target.getAgent(1)) - agentStartCpuSeconds);
+            report.addSample(name + " node CPU s", getMeanCpuSeconds(target.getNodes()) - nodeStartCpuSeconds);
+            report.addSample(name + " agent CPU s", getMeanCpuSeconds(target.getAgents()) - agentStartCpuSeconds);
             report.addSample("checked rows", (double)
                     new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> index < tableCount));
         });
+    }
+
+    private static double getMeanCpuSeconds(List<? extends ManagedProcess> processes) {
+        return processes.stream()
+                .mapToDouble(ProcessUsage::getCpuSeconds)
+                .average()
+                .orElseThrow();
     }
 
     /** Starts a cluster on the same repository, passes it to {@code action} with a client, and deletes it. */
@@ -350,6 +373,18 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                             node, settings.shape().heap(), GarbageCollector.G1)
                     .addJvmFlags("-XX:ActiveProcessorCount=" + LARGE_NODE_PROCESSOR_COUNT)
                     .putYaml("compaction_throughput", "64MiB/s"));
+        }
+        if (settings.scenario() == Scenario.LARGE_RESTORE) {
+            long tokenSeed = 1000 * settings.seed() + (targetHasOtherTokens ? 500 : 0);
+            // A renewal would move rows from the log to the bases.
+            cluster.putConfig("continuous.base_age", "24h")
+                    .configureEachNode((number, node) -> node.putYaml("num_tokens", RANDOM_TOKEN_COUNT)
+                            .putYaml(
+                                    "initial_token",
+                                    new SplittableRandom(tokenSeed + number)
+                                            .longs(RANDOM_TOKEN_COUNT)
+                                            .mapToObj(Long::toString)
+                                            .collect(Collectors.joining(","))));
         }
         if (server != null) {
             server.configureCluster(cluster, "schemafence");

@@ -45,7 +45,9 @@ public record BenchmarkSettings(
         checkInput(runCount > 0, "--runs must be positive, but is %s", runCount);
         checkInput(writeRate >= 0, "--write-rate must not be negative, but is %s", writeRate);
         checkInput(peers.isEmpty() || store != Store.DIRECTORY, "--peer needs an S3 server: add --store minio");
-        checkInput(peers.isEmpty() || shape.nodeCount() == 1, "--peer needs a scenario with one node");
+        checkInput(
+                peers.isEmpty() || shape.nodeCount() == 1 || scenario == Scenario.LARGE_RESTORE,
+                "--peer needs a scenario with one node, or large-restore");
         checkInput(
                 !storeLatency.isNegative(),
                 "--store-latency-millis must not be negative, but is %s",

@@ -1,7 +1,9 @@
 package io.schemafence.testkit.bench;
 
+import com.google.common.collect.Streams;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.JmxClient;
+import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.process.CommandResult;
@@ -102,17 +104,42 @@ public final class Peer {
         }
     }
 
-    /** Downloads the newest backup while it replays the CQL, then imports the tables through JMX, as {@code nodetool import} does but without a JVM start for each. */
-    void runRestore(Dataset dataset, CassandraNode target, RowClient client) {
-        Path downloadDirectory = target.getDirectory().resolve("download");
-        CompletableFuture<Void> download = CompletableFuture.runAsync(() -> downloadFiles(downloadDirectory));
+    /** Restores the newest backup of each of {@code peers} into the node of {@code target} with the same index, and replays the CQL meanwhile. */
+    static void runRestores(List<Peer> peers, Dataset dataset, LocalCluster target, RowClient client) {
+        CompletableFuture<Void> schema = new CompletableFuture<>();
+        List<CompletableFuture<Void>> restores = Streams.zip(
+                        peers.stream(),
+                        target.getNodes().stream(),
+                        (peer, node) -> CompletableFuture.runAsync(
+                                () -> peer.restoreNode(node, schema), task -> new Thread(task, "peer-restore").start()))
+                .toList();
+        try {
+            createTables(dataset, Math.min(3, peers.size()), client);
+            if (peers.size() > 1) {
+                target.awaitSchemaAgreement();
+            }
+            schema.complete(null);
+        } finally {
+            schema.cancel(false);
+        }
+        restores.forEach(CompletableFuture::join);
+    }
+
+    private static void createTables(Dataset dataset, int replicationFactor, RowClient client) {
         dataset.createStatementsByKeyspace().forEach((keyspace, statements) -> {
             client.executeStatement("CREATE KEYSPACE " + keyspace
-                            + " WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1}")
+                            + " WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': "
+                            + replicationFactor + "}")
                     .join();
             statements.forEach(statement -> client.executeStatement(statement).join());
         });
-        download.join();
+    }
+
+    /** Imports the tables through JMX, as {@code nodetool import} does but without a JVM start for each. */
+    private void restoreNode(CassandraNode target, CompletableFuture<Void> schema) {
+        Path downloadDirectory = target.getDirectory().resolve("download");
+        downloadFiles(downloadDirectory);
+        schema.join();
         try (Stream<Path> paths = Unchecked.call(() -> findSnapshotDirectories(downloadDirectory))) {
             paths.toList().parallelStream()
                     .forEach(directory -> importTable(target, downloadDirectory.relativize(directory), directory));

@@ -5,6 +5,7 @@ import io.schemafence.testkit.dataset.Dataset;
 import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.process.Unchecked;
+import java.util.List;
 
 /** Times restores of a whole backup into an empty cluster, and of one table into the live and an empty cluster. */
 public final class RestoreBenchmark {
@@ -50,11 +51,11 @@ public final class RestoreBenchmark {
     }
 
     void measurePeerRestore(Peer.Tool tool) {
-        Peer peer = environment.createPeer(tool);
+        List<Peer> peers = environment.createPeers(tool);
         environment.checkRestore(
                 tool + " restore",
                 environment.getWrittenRows(),
-                (target, client) -> peer.runRestore(environment.getDataset(), target.getNode(1), client));
+                (target, client) -> Peer.runRestores(peers, environment.getDataset(), target, client));
     }
 
     /** Also times the two statements that any such restore needs, whose cost grows with the target's table count. */

@@ -10,6 +10,7 @@ public enum Scenario {
     LOADED(new Shape(3, 100, 500_000_000, 100, 0, 500, "4g")),
     FAULTS(new Shape(3, 100, 100_000_000, 100, 0, 500, "4g")),
     RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g")),
+    LARGE_RESTORE(new Shape(6, 4, 6_700_000_000L, 4, 3_300_000_000L, 4000, "4g")),
     LARGE_NODE(new Shape(1, 9000, 100_000_000, 1000, 0, 230, "22g")),
     SLOW_STORE(new Shape(3, 1000, 500_000_000, 300, 0, 500, "4g"));
 
@@ -24,8 +25,9 @@ public enum Scenario {
         return defaultShape;
     }
 
+    /** Returns whether the scenario has the mixed workload and continuous backup. */
     boolean hasTraffic() {
-        return this == LOADED || this == FAULTS || this == LARGE_NODE || this == SLOW_STORE;
+        return this == LARGE_RESTORE || this == LOADED || this == FAULTS || this == LARGE_NODE || this == SLOW_STORE;
     }
 
     @Override

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             BenchCommand.Loaded.class,
             BenchCommand.Faults.class,
             BenchCommand.Restore.class,
+            LargeRestoreCommand.class,
             LargeNodeCommand.class,
             SlowStoreCommand.class,
             CommandsCommand.class,
