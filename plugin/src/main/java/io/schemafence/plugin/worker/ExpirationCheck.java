@@ -15,6 +15,10 @@ final class ExpirationCheck extends Transformation<UnfilteredRowIterator> {
 
     @Override
     protected Row applyToRow(Row row) {
+        if (row instanceof EncodedRow encoded) {
+            checkExpirationTime(encoded.getMaxLocalDeletionTime());
+            return row;
+        }
         checkExpirationTime(row.primaryKeyLivenessInfo().localExpirationTime());
         row.cells().forEach(cell -> checkExpirationTime(cell.localDeletionTime()));
         return row;

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
 import org.apache.cassandra.io.sstable.format.Version;
@@ -56,7 +57,7 @@ final class LogSource implements PartitionSource, Closeable {
     private final TableLayout layout;
     private final long memoryBytes;
     private final LogSorter sorter;
-    private final Map<Integer, TableMetadata> metadataByInput = new HashMap<>();
+    private final Map<Integer, LogRowReader> readersByInput = new HashMap<>();
 
     /** With the precision and the hash of the sketch in Statistics.db. */
     private final ICardinality keySketch = new HyperLogLogPlus(13, 25);
@@ -83,12 +84,10 @@ final class LogSource implements PartitionSource, Closeable {
      * @throws IOException if a temporary file cannot be written
      */
     double addInput(InputFiles files, int inputIndex, MergeInput input) throws IOException {
-        metadataByInput.put(
+        TableMetadata logMetadata = UnreadableInputException.readInput(
                 inputIndex,
-                UnreadableInputException.readInput(
-                        inputIndex,
-                        () -> layout.createLogMetadata(
-                                input.getLog().getHeader().getColumnsList())));
+                () -> layout.createLogMetadata(input.getLog().getHeader().getColumnsList()));
+        readersByInput.put(inputIndex, new LogRowReader(layout, logMetadata));
         RangeSet<Long> ranges = TokenRanges.toRangeSet(input.getRangesList());
         LogScanner scanner = new LogScanner(files, inputIndex, input);
         long previousBytes = selectedBytes;
@@ -171,14 +170,23 @@ final class LogSource implements PartitionSource, Closeable {
         LogUpdate first = updates.peek();
         for (long batchCount = 1; ; batchCount++) {
             List<UnfilteredRowIterator> batch = new ArrayList<>();
+            List<Row> rows = new ArrayList<>();
             long batchBytes = 0;
             while (batchBytes < memoryBytes && hasUpdateOf(first)) {
                 LogUpdate update = updates.next();
-                batch.add(update.decodeRows(layout, requireNonNull(metadataByInput.get(update.getInputIndex())), key));
+                LogRowReader reader = requireNonNull(readersByInput.get(update.getInputIndex()));
+                if (!reader.tryReadRows(update.openBody(), rows)) {
+                    batch.add(update.decodeRows(layout, reader.getLogMetadata(), key));
+                }
                 batchBytes += DECODER_BYTES + (long) DECODED_SIZE_FACTOR * update.getSize();
             }
+            if (!rows.isEmpty() || batch.isEmpty()) {
+                batch.add(new RowListIterator(layout, key, rows));
+            }
             if (!hasUpdateOf(first)) {
-                batch.addAll(openPartitionFiles(partitionFiles.size()));
+                if (!partitionFiles.isEmpty()) {
+                    batch.addAll(openPartitionFiles(partitionFiles.size()));
+                }
                 return mergeVersions(batch);
             }
             spillVersions(batch, 0);

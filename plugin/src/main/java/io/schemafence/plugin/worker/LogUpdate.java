@@ -54,12 +54,10 @@ final class LogUpdate {
         this.bytes = bytes;
         start = 0;
         end = bytes.length;
-        DataInputBuffer input = new DataInputBuffer(bytes);
-        long keyLength = input.readUnsignedVInt();
-        keyStart = bytes.length - input.available();
-        if (keyLength < 0
-                || keyLength >= input.available()
-                || keyStart != VIntCoding.computeUnsignedVIntSize(keyLength)) {
+        ByteCursor input = new ByteCursor(bytes, 0, end);
+        long keyLength = input.readVint();
+        keyStart = input.getPosition();
+        if (keyLength < 0 || keyLength >= end - keyStart || keyStart != VIntCoding.computeUnsignedVIntSize(keyLength)) {
             throw new IOException("An update of " + bytes.length + " bytes has a key of " + keyLength + " bytes");
         }
         keyEnd = keyStart + (int) keyLength;
@@ -133,6 +131,11 @@ final class LogUpdate {
         return token != other.token
                 ? Long.compare(token, other.token)
                 : Arrays.compareUnsigned(bytes, keyStart, keyEnd, other.bytes, other.keyStart, other.keyEnd);
+    }
+
+    /** Returns what follows the key. */
+    ByteCursor openBody() {
+        return new ByteCursor(bytes, keyEnd, end);
     }
 
     /**

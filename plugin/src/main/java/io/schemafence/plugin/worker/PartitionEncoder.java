@@ -64,8 +64,7 @@ final class PartitionEncoder {
         if (unfiltered instanceof Row row) {
             maxRowBytes = Math.max(maxRowBytes, row.dataSize());
         }
-        UnfilteredSerializer.serializer.serialize(
-                unfiltered, helper, output, 0, version.correspondingMessagingVersion());
+        RowTranscoder.INSTANCE.serialize(unfiltered, helper, output, 0, version.correspondingMessagingVersion());
     }
 
     void endPartition() throws IOException {

@@ -24,7 +24,11 @@ final class SstableBuilder {
     }
 
     static BuildResult buildSstables(BuildSstableRequest request, long logMemoryBytes) throws IOException {
-        TableLayout layout = new TableLayout(request.getTable());
+        return buildSstables(request, new TableLayout(request.getTable()), logMemoryBytes);
+    }
+
+    static BuildResult buildSstables(BuildSstableRequest request, TableLayout layout, long logMemoryBytes)
+            throws IOException {
         if (request.hasSettings()) {
             DatabaseDescriptor.setColumnIndexSizeInKiB(request.getSettings().getColumnIndexKibibytes());
         }

@@ -64,6 +64,7 @@ final class SstableSeries implements PartitionMerge.PartitionConsumer, AutoClose
         }
         if (writer == null) {
             writer = createWriter();
+            RowTranscoder.installIn(writer);
         }
         if (spaceCheck == null) {
             spaceCheck = new FreeSpaceCheck(writer.descriptor.directory.toPath());

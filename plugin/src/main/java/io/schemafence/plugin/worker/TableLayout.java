@@ -39,6 +39,7 @@ final class TableLayout {
     private static final String KEY_NAME_PREFIX = "\0key";
 
     private final TableDefinition definition;
+    private final boolean keepsRowsEncoded;
     private final TableMetadata keyMetadata;
     private final TableMetadata metadata;
     private final TableMetadata dropMetadata;
@@ -46,6 +47,12 @@ final class TableLayout {
     private final Map<Version, PartitionDecoder> fragmentDecoders = new HashMap<>();
 
     TableLayout(TableDefinition definition) {
+        this(definition, true);
+    }
+
+    /** Without {@code keepsRowsEncoded}, Cassandra decodes every row, which gives tests the expected result. */
+    TableLayout(TableDefinition definition, boolean keepsRowsEncoded) {
+        this.keepsRowsEncoded = keepsRowsEncoded;
         this.definition = definition;
         this.keyMetadata = buildKeyMetadata(definition);
         TableMetadata.Builder builder = keyMetadata.unbuild().offline();
@@ -60,6 +67,15 @@ final class TableLayout {
         this.metadata = builder.build();
         this.dropMetadata = buildDropMetadata();
         this.mergeColumns = EncodingDefects.getMergeColumns(metadata.regularAndStaticColumns());
+    }
+
+    boolean keepsRowsEncoded() {
+        return keepsRowsEncoded;
+    }
+
+    /** Returns true also if the column was added again. */
+    boolean wasDropped(ByteBuffer name) {
+        return dropMetadata.droppedColumns.containsKey(name);
     }
 
     /** Returns the columns that each input of a merge declares. */

@@ -172,6 +172,9 @@ final class TimeWindows implements PartitionMerge.PartitionConsumer {
     }
 
     private static long getMaxTimestamp(Row row) {
+        if (row instanceof EncodedRow encoded) {
+            return encoded.getMaxTimestamp();
+        }
         long timestamp = Math.max(
                 row.primaryKeyLivenessInfo().timestamp(), row.deletion().time().markedForDeleteAt());
         for (ColumnData data : row) {

@@ -16,6 +16,10 @@ final class UpdateBuffer {
     private static final int MIN_PAGE_BYTES = 4 << 10;
     private static final int MAX_PAGE_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 32;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** The processor finds the rest of a longer update by itself. */
+    private static final int MAX_PREFETCHED_LINE_COUNT = 8;
 
     private final List<ByteBuffer> pages = new ArrayList<>();
     private ByteBuffer page = ByteBuffer.allocate(0);
@@ -28,6 +32,10 @@ final class UpdateBuffer {
 
     private int count;
     private long memoryBytes;
+    private long updateBytes;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the reads.
+    private int prefetchSum;
 
     void addUpdate(LogUpdate update) {
         if (page.remaining() < update.getEncodedSize()) {
@@ -43,6 +51,7 @@ final class UpdateBuffer {
         sortKeys[count] = (update.getToken() >> Integer.SIZE << Integer.SIZE) | count;
         addresses[count++] = ((long) (pages.size() - 1) << Integer.SIZE) | page.position();
         update.writeTo(page);
+        updateBytes += update.getEncodedSize();
         memoryBytes += UPDATE_OVERHEAD_BYTES;
     }
 
@@ -76,9 +85,14 @@ final class UpdateBuffer {
         while (end < count && hasSameUpperHalf(end - 1, end)) {
             end++;
         }
-        LogUpdate[] batch = new LogUpdate[end - start];
+        long[] batchAddresses = new long[end - start];
         for (int index = start; index < end; index++) {
-            batch[index - start] = readUpdate(index);
+            batchAddresses[index - start] = addresses[(int) sortKeys[index]];
+        }
+        prefetchUpdates(batchAddresses);
+        LogUpdate[] batch = new LogUpdate[end - start];
+        for (int index = 0; index < batch.length; index++) {
+            batch[index] = LogUpdate.wrapEncoded(getPage(batchAddresses[index]), (int) batchAddresses[index]);
         }
         int groupStart = start;
         for (int index = start + 1; index <= end; index++) {
@@ -94,8 +108,25 @@ final class UpdateBuffer {
         return (sortKeys[leftIndex] ^ sortKeys[rightIndex]) >> Integer.SIZE == 0;
     }
 
-    private LogUpdate readUpdate(int sortedIndex) {
-        long address = addresses[(int) sortKeys[sortedIndex]];
-        return LogUpdate.wrapEncoded(pages.get((int) (address >> Integer.SIZE)), (int) address);
+    /**
+     * In token order, each update misses the processor's caches. These reads do not depend on each other, so their misses overlap.
+     * See journal/log-transcoder.md.
+     */
+    private void prefetchUpdates(long[] batchAddresses) {
+        int sum = 0;
+        int lineCount =
+                (int) Math.min(MAX_PREFETCHED_LINE_COUNT, 1 + updateBytes / Math.max(1, count) / CACHE_LINE_BYTES);
+        for (long address : batchAddresses) {
+            byte[] bytes = getPage(address).array();
+            int end = Math.min(bytes.length, (int) address + lineCount * CACHE_LINE_BYTES);
+            for (int offset = (int) address; offset < end; offset += CACHE_LINE_BYTES) {
+                sum += bytes[offset];
+            }
+        }
+        prefetchSum = sum;
+    }
+
+    private ByteBuffer getPage(long address) {
+        return pages.get((int) (address >> Integer.SIZE));
     }
 }
