@@ -210,6 +210,7 @@ final class Attempt {
                     .addAllIncludes(request.getIncludesList())
                     .addAllExcludes(request.getExcludesList())
                     .addAllSavedViewIds(request.getSavedViewIdsList())
+                    .addAllAlternatives(request.getAlternativesList())
                     .setExcludesOtherCase(request.getExcludesOtherCase());
             NodeSnapshot snapshot = plan.createSnapshot(context.snapshots(), snapshotRequest, request.getMaxPinBytes());
             pinned.complete(snapshot);

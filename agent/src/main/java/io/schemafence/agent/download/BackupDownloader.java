@@ -244,7 +244,7 @@ public final class BackupDownloader {
 
     /** The stored schema also defines the tables that the backup has excluded or the recovery point has omitted, which would look empty. */
     private static ClusterSchema selectTables(ClusterSchema schema, RootManifest root, TableSelection selection) {
-        TableSelection saved = new TableSelection(root.getIncludesList(), root.getExcludesList());
+        TableSelection saved = RootManifests.getSelection(root);
         Set<TableId> omittedIds = RootManifests.getOmittedTableIds(root);
         selection.checkExcludeCase(schema.getTablesList().stream()
                 .map(table -> table.getKeyspace() + "." + table.getName())

@@ -296,6 +296,7 @@ final class BackupContext {
                 .setHostId(hostId.toBytes())
                 .addAllIncludes(parameters.selection().includes())
                 .addAllExcludes(parameters.selection().excludes())
+                .addAllAlternatives(parameters.selection().describeAlternatives())
                 .setExcludesOtherCase(true)
                 .addAllBaseManifests(sources.baseBackups().stream()
                         .map(base -> pinnedNodeManifests

@@ -19,6 +19,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.manifest.RootManifests;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -86,15 +87,12 @@ record BackupOutcome(
     }
 
     private boolean omitsAllTables(CapturedMetadata metadata) {
+        TableSelection selection = RootManifests.getSelection(manifest);
         return TableProblems.findUncoveredTableIds(manifest).stream()
-                        .filter(id -> metadata.findUserTable(id.toBytes(), getSelection())
-                                .isPresent())
+                        .filter(id ->
+                                metadata.findUserTable(id.toBytes(), selection).isPresent())
                         .count()
-                == metadata.countUserTables(getSelection());
-    }
-
-    TableSelection getSelection() {
-        return new TableSelection(manifest.getIncludesList(), manifest.getExcludesList());
+                == metadata.countUserTables(selection);
     }
 
     BackupOutcome withManifest(RootManifest newManifest) {

@@ -10,9 +10,7 @@ import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.PlacementHistory;
-import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.CatalogState;
-import io.schemafence.repository.catalog.LogPolicy;
 import io.schemafence.repository.catalog.ReasonCode;
 import java.time.Duration;
 import java.util.List;
@@ -230,7 +228,7 @@ final class BackupProcedure {
     private RoundResult collectManifests(FencedSnapshots fenced) throws InterruptedException {
         RootManifestAssembler assembler = new RootManifestAssembler(
                 context.id,
-                fenced.metadata().excludeUnscheduledTables(context.parameters.selection(), listSavedSelections()),
+                context.parameters.selection(),
                 fenced,
                 fenced.metadata().findTablesExcludedInOtherCase(context.parameters.selection()));
         boolean requireAllReplicas = context.parameters.requireAllReplicas();
@@ -299,14 +297,5 @@ final class BackupProcedure {
         return !context.id.isPoint()
                 && outcome.manifest().hasSchema()
                 && LossCheck.hasUncheckedRange(outcome.manifest());
-    }
-
-    /** Returns the selections whose tables are saved. That of a recovery point's series can exceed their union, which globs cannot express. */
-    private List<TableSelection> listSavedSelections() {
-        return LogPolicies.findPointPolicy(
-                        context.dependencies.catalog().getCachedState().managerPolicies())
-                .filter(policy -> context.id.isPoint())
-                .map(LogPolicy::getLoggedSelections)
-                .orElse(List.of(context.parameters.selection()));
     }
 }

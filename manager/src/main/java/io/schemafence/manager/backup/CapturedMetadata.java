@@ -55,16 +55,6 @@ record CapturedMetadata(
         }
     }
 
-    private record UnscheduledTablesQuery(TableSelection selection, List<TableSelection> scheduled)
-            implements TableCounts.Query<TableDefinition> {
-        @Override
-        public Stream<TableDefinition> streamKeys(TableDefinition table) {
-            return Stream.of(table)
-                    .filter(unused -> isUserTable(table, selection)
-                            && scheduled.stream().noneMatch(other -> other.matchesDefinition(table)));
-        }
-    }
-
     private record OtherCaseQuery(TableSelection selection) implements TableCounts.Query<TableProblem> {
         @Override
         public Stream<TableProblem> streamKeys(TableDefinition table) {
@@ -165,21 +155,6 @@ record CapturedMetadata(
                 .toList();
     }
 
-    /** Returns {@code selection} without the tables that none of {@code scheduled} has, as far as the limit on globs allows. */
-    TableSelection excludeUnscheduledTables(TableSelection selection, List<TableSelection> scheduled) {
-        if (scheduled.contains(selection)) {
-            return selection;
-        }
-        Stream<String> names = counts.countKeys(schema, new UnscheduledTablesQuery(selection, scheduled)).stream()
-                .sorted(SchemaLayers.TABLE_ORDER)
-                .map(CapturedMetadata::getQualifiedName);
-        return new TableSelection(
-                selection.includes(),
-                Stream.concat(selection.excludes().stream(), names)
-                        .limit(TableSelection.MAX_GLOB_COUNT)
-                        .toList());
-    }
-
     /**
      * Throws {@link IllegalArgumentException} if {@code selection}, or one of its include globs, matches no table, or an exclude
      * glob has the wrong case. With exclude globs, it visits all tables.
@@ -209,7 +184,7 @@ record CapturedMetadata(
 
     /** Returns a problem for each selected table that the nodes omit because of {@link TableSelection#findExcludeInOtherCase}. */
     List<TableProblem> findTablesExcludedInOtherCase(TableSelection selection) {
-        return selection.excludes().isEmpty()
+        return selection.listParts().stream().allMatch(part -> part.excludes().isEmpty())
                 ? List.of()
                 : counts.countKeys(schema, new OtherCaseQuery(selection)).stream()
                         .sorted(Comparator.comparing(TableProblem::getKeyspace).thenComparing(TableProblem::getTable))

@@ -105,7 +105,7 @@ public final class PointLifecycle {
         dependencies.createLossRecorder().recordLosses(catalog, managerId, backup.lossReport());
         BackupEntry point = new BackupEntry(
                 context.id,
-                context.parameters.withSelection(outcome.getSelection()),
+                context.parameters,
                 start,
                 createHeader(state),
                 outcome.createCommit(backup.lossReport().losses(), managerId, root, List.of())

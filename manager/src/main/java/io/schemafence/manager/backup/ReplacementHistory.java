@@ -1,6 +1,5 @@
 package io.schemafence.manager.backup;
 
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.RestoreEntry;
 
@@ -20,7 +19,6 @@ public final class ReplacementHistory {
     public static boolean wasSavedAfter(RestoreEntry restore, String tableName, CatalogState state) {
         return state.backups().values().stream()
                 .anyMatch(backup ->
-                        backup.start().position() > restore.lastUpdate().position()
-                                && backup.restoresTables(TableSet.of(tableName)));
+                        backup.start().position() > restore.lastUpdate().position() && backup.restoresTable(tableName));
     }
 }

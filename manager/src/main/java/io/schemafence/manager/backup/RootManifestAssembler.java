@@ -58,9 +58,7 @@ final class RootManifestAssembler {
 
     /** {@code omissions} name the tables that no node was asked to save. */
     RootManifestAssembler(BackupId id, TableSelection selection, FencedSnapshots fenced, List<TableProblem> omissions) {
-        this.omissions = omissions.stream()
-                .filter(problem -> selection.matches(problem.getKeyspace(), problem.getTable()))
-                .toList();
+        this.omissions = omissions;
         this.id = id;
         this.selection = selection;
         this.fenced = fenced;
@@ -92,7 +90,8 @@ final class RootManifestAssembler {
                 .addAllTruncations(
                         TruncationCheck.listNewestRecords(fenced.truncations().lastStates()))
                 .addAllIncludes(selection.includes())
-                .addAllExcludes(selection.excludes());
+                .addAllExcludes(selection.excludes())
+                .addAllAlternatives(selection.describeAlternatives());
         fenced.proof().ifPresent(proof -> root.setBarrier(proof.barrier()).setSchema(proof.schema()));
         addNodes(root, nodes, missingReasons);
         root.addAllDroppedTables(collectDroppedTables(nodes));

@@ -3,6 +3,7 @@ package io.schemafence.manager.backup;
 import io.schemafence.protocol.format.CoverageLevel;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableProblem;
+import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
@@ -10,6 +11,7 @@ import io.schemafence.repository.catalog.Reason;
 import io.schemafence.repository.catalog.ReasonCode;
 import io.schemafence.repository.catalog.UnrestorableTables;
 import io.schemafence.repository.cql.SystemKeyspaces;
+import io.schemafence.repository.manifest.RootManifests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,12 +36,15 @@ final class TableReasons {
         this.manifest = manifest;
         this.requireAllReplicas = requireAllReplicas;
         this.metadata = metadata;
-        selection = new TableSelection(manifest.getIncludesList(), manifest.getExcludesList());
+        selection = RootManifests.getSelection(manifest);
         addTableProblems();
         addCoverage();
-        metadata.findUnmatchedIncludes(selection)
-                .forEach(glob -> findings.add(
-                        new Finding(glob, ReasonCode.NO_MATCHING_TABLES, metadata.describeUnmatchedInclude(glob))));
+        // A point's globs can be those of an old backup, whose tables have been dropped since.
+        if (!BackupId.parse(manifest.getBackupId()).isPoint()) {
+            metadata.findUnmatchedIncludes(selection)
+                    .forEach(glob -> findings.add(
+                            new Finding(glob, ReasonCode.NO_MATCHING_TABLES, metadata.describeUnmatchedInclude(glob))));
+        }
     }
 
     /** Returns the reason that applies to all tables, or else the first, or empty if every table is restorable. */

@@ -162,6 +162,7 @@ final class TransactionBarrier {
         FinishTransactionsRequest request = FinishTransactionsRequest.newBuilder()
                 .addAllIncludes(context.parameters.selection().includes())
                 .addAllExcludes(context.parameters.selection().excludes())
+                .addAllAlternatives(context.parameters.selection().describeAlternatives())
                 .setSkipAccord(skipsAccord)
                 .setTimeoutMillis(timeout.toMillis())
                 .build();

@@ -35,8 +35,8 @@ public final class LogRequests {
         this.state = state;
         this.manifestReader = manifestReader;
         policy = state.sessions().findNewest().flatMap(session -> LogPolicies.combinePolicies(state.managerPolicies()));
-        baseBackups = state.selectBaseBackups(
-                policy.map(LogPolicy::getLoggedSelections).orElse(List.of()));
+        baseBackups =
+                state.selectBaseBackups(policy.map(state::listLoggedSelections).orElse(List.of()));
     }
 
     /** Returns whether the requests make the agents store their logs. */
@@ -48,7 +48,7 @@ public final class LogRequests {
         if (policy.isEmpty()) {
             return createStopRequest(state, hostId);
         }
-        List<TableSelection> selections = policy.get().getLoggedSelections();
+        List<TableSelection> selections = state.listLoggedSelections(policy.get());
         ReuseSources sources = state.reuse().selectSources(baseBackups, selections, hostId);
         ConfigureLogRequest.Builder request = createStopRequest(state, hostId).toBuilder()
                 .setSessionId(state.sessions().findNewest().orElseThrow().value())

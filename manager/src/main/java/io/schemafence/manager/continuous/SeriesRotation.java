@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.LogPolicy;
@@ -14,14 +13,11 @@ import io.schemafence.repository.catalog.ManagerPolicy;
 import io.schemafence.repository.catalog.Pins;
 import io.schemafence.repository.catalog.PointEvents;
 import io.schemafence.repository.catalog.PointSeries;
-import io.schemafence.repository.cql.SystemKeyspaces;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Decides when a series of recovery points opens and expires. A wrong clock can change the window's length, but no retained point's content. */
 public final class SeriesRotation {
@@ -57,10 +53,10 @@ public final class SeriesRotation {
      */
     static Optional<PointEvents.SeriesOpened> findOpening(CatalogState state, SessionId id, boolean hasFuturePoint) {
         return findActivePolicy(state)
-                .map(LogPolicy::getLoggedSelections)
+                .map(state::listLoggedSelections)
                 .map(selections -> new PointEvents.SeriesOpened(
                         id,
-                        uniteSelections(selections),
+                        TableSelection.unite(selections),
                         new Pins(
                                 Lists.transform(state.selectBaseBackups(selections), BackupEntry::id),
                                 List.of(),
@@ -110,34 +106,6 @@ public final class SeriesRotation {
         return LogPolicies.findRetainedWindow(state.managerPolicies())
                 .filter(window ->
                         !state.schedulePaused() && !state.managerPolicies().containsKey(ManagerPolicy.REPAIR_NAME));
-    }
-
-    /**
-     * Returns a selection of at least the user tables of all {@code selections}. Points omit the other ones that it has,
-     * but would store system_auth, so it has the roles only if one of {@code selections} does.
-     */
-    static TableSelection uniteSelections(List<TableSelection> selections) {
-        boolean includesAll =
-                selections.stream().anyMatch(selection -> selection.includes().isEmpty());
-        TableSelection union = new TableSelection(
-                includesAll
-                        ? List.of()
-                        : selections.stream()
-                                .flatMap(selection -> selection.includes().stream())
-                                .distinct()
-                                .toList(),
-                selections.stream()
-                        .flatMap(selection -> selection.excludes().stream())
-                        .distinct()
-                        .filter(glob -> selections.stream().map(TableSet::of).noneMatch(TableSet.of(glob)::mayOverlap))
-                        .toList());
-        Predicate<TableSelection> hasRoles = selection -> selection.matches(SystemKeyspaces.AUTH, "roles");
-        return hasRoles.test(union) && selections.stream().noneMatch(hasRoles)
-                ? new TableSelection(
-                        union.includes(),
-                        Stream.concat(union.excludes().stream(), Stream.of(SystemKeyspaces.AUTH + ".*"))
-                                .toList())
-                : union;
     }
 
     private static Optional<LogPolicy> findActivePolicy(CatalogState state) {

@@ -18,7 +18,6 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
@@ -96,17 +95,17 @@ final class RecoveryCheck {
                 .sorted(Comparator.comparingLong(source -> -source.start().position()))
                 .toList();
         Set<BackupId> unrestoredIds = new HashSet<>();
-        List<TableSet> newerTables = new ArrayList<>();
+        List<BackupEntry> newerSources = new ArrayList<>();
         try {
             for (BackupEntry source : sources) {
-                for (TableName name : findUnrestoredTables(source, newerTables)) {
+                for (TableName name : findUnrestoredTables(source, newerSources)) {
                     newestFirst.stream()
-                            .filter(backup -> backup.restoresTables(TableSet.of(name.toString())))
+                            .filter(backup -> backup.restoresTable(name.toString()))
                             .findFirst()
                             .or(() -> newestFirst.stream().findFirst())
                             .ifPresent(backup -> unrestoredIds.add(backup.id()));
                 }
-                newerTables.add(source.getRestorableTables());
+                newerSources.add(source);
             }
         } catch (AgentException | StoreException e) {
             LOGGER.warn(
@@ -119,16 +118,16 @@ final class RecoveryCheck {
                 .toList();
     }
 
-    /** Returns the tables of {@code source}, outside {@code newerTables}, whose keyspace or saved data the cluster lacks. */
-    private Set<TableName> findUnrestoredTables(BackupEntry source, List<TableSet> newerTables)
+    /** Returns the tables of {@code source}, outside those of {@code newerSources}, whose keyspace or saved data the cluster lacks. */
+    private Set<TableName> findUnrestoredTables(BackupEntry source, List<BackupEntry> newerSources)
             throws InterruptedException {
         RootManifest root =
                 RootManifests.read(dependencies.store(), source.requireResult().rootManifest());
         Map<TableName, TableId> savedIds = indexIds(
                 reader.readNewestSchema(root),
                 name -> !SystemKeyspaces.contains(name.keyspace())
-                        && source.restoresTables(TableSet.of(name.toString()))
-                        && !TableSet.of(name.toString()).isSubsetOf(newerTables));
+                        && source.restoresTable(name.toString())
+                        && newerSources.stream().noneMatch(newer -> newer.restoresTable(name.toString())));
         if (savedIds.isEmpty()) {
             return Set.of();
         }

@@ -7,7 +7,7 @@ import io.schemafence.manager.restore.RestoreRefusedException;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.StandaloneTable;
 import io.schemafence.protocol.id.BackupId;
-import io.schemafence.protocol.selection.TableSet;
+import io.schemafence.protocol.selection.Globs;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.CorruptObjectException;
@@ -42,8 +42,7 @@ final class SavedTableCache {
             Optional<List<String>> names = readTableNames(backup);
             allGlobs.forEach(each -> results.put(
                     Map.entry(backup.id(), each),
-                    names.filter(found -> found.stream()
-                                    .noneMatch(name -> TableSet.of(name).mayOverlap(TableSet.of(each))))
+                    names.filter(found -> found.stream().noneMatch(name -> Globs.matchesGlob(each, name)))
                             .isPresent()));
         }
         return isKnownToLackTable(backup, glob);

@@ -43,21 +43,12 @@ record StaleTables(List<String> names, String pointId) {
                 break;
             } else if (!point.start().time().isAfter(oldestTime)) {
                 backups.stream()
-                        .filter(backup ->
-                                backup.isCommitted() && backup.start().time().isAfter(oldestTime))
-                        .forEach(backup -> names.removeIf(name -> holdsTable(backup, name)));
+                        .filter(backup -> backup.start().time().isAfter(oldestTime))
+                        .forEach(backup -> names.removeIf(backup::restoresTable));
                 return new StaleTables(List.copyOf(names), newest.id().value());
             }
         }
         return NONE;
-    }
-
-    private static boolean holdsTable(BackupEntry backup, String name) {
-        int dotIndex = name.indexOf('.');
-        return backup.parameters()
-                        .selection()
-                        .matches(name.substring(0, Math.max(0, dotIndex)), name.substring(dotIndex + 1))
-                && backup.getUnrestorableTables().findReason(name).isEmpty();
     }
 
     Optional<Problem> findProblem() {

@@ -185,7 +185,8 @@ class BackupOutcomeTest {
         BackupOutcome outcome = decideOutcome(false);
 
         assertThat(outcome.status()).isEqualTo(BackupStatus.RESTORABLE);
-        assertThat(outcome.manifest().getExcludesList()).containsExactly("shop.orders");
+        assertThat(RootManifests.getSelection(outcome.manifest()).matches("shop", "orders"))
+                .isFalse();
     }
 
     private void assignPointId() {
@@ -235,7 +236,7 @@ class BackupOutcomeTest {
         return BackupOutcome.decideOutcome(
                 new RootManifestAssembler(
                                 BackupId.parse(manifests.get(0).getBackupId()),
-                                fenced.metadata().excludeUnscheduledTables(TableSelection.ALL, scheduledSelections),
+                                TableSelection.unite(scheduledSelections),
                                 fenced,
                                 List.of())
                         .assembleManifest(nodes, Map.of(), List.of()),

@@ -113,16 +113,11 @@ class SchemaHistoryPropertyTest {
                                         .isPresent()))
                         .map(TableDefinition::getId)
                         .toList());
-        assertThat(metadata.excludeUnscheduledTables(selection, scheduled))
-                .isEqualTo(new TableSelection(
-                        selection.includes(),
-                        Stream.concat(
-                                        selection.excludes().stream(),
-                                        userTables.stream()
-                                                .filter(table -> scheduled.stream()
-                                                        .noneMatch(other -> other.matchesDefinition(table)))
-                                                .map(SchemaHistoryPropertyTest::getName))
-                                .toList()));
+        assertThat(metadata.countUserTables(TableSelection.unite(scheduled)))
+                .isEqualTo(all.stream()
+                        .filter(table -> !SystemKeyspaces.contains(table.getKeyspace())
+                                && scheduled.stream().anyMatch(other -> other.matchesDefinition(table)))
+                        .count());
     }
 
     private static String getName(TableDefinition table) {

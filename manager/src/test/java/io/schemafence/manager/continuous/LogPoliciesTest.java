@@ -25,12 +25,6 @@ class LogPoliciesTest {
     }
 
     @Test
-    void withoutAnyScheduleTheLogHoldsAllTables() {
-        assertThat(LogPolicies.combinePolicies(Map.of("a", createPolicy(5))).map(LogPolicy::getLoggedSelections))
-                .contains(List.of(TableSelection.ALL));
-    }
-
-    @Test
     void oneManagerWithoutTheSettingKeepsItOff() {
         Map<String, ManagerPolicy> policies = Map.of("a", createPolicy(5), "b", ManagerPolicy.UNPUBLISHED);
 

@@ -16,22 +16,13 @@ class SeriesRotationTest {
     private final Random random = new Random(1);
 
     @Test
-    void unionKeepsAnExcludeThatNoOtherScheduleSelects() {
-        TableSelection hourly = new TableSelection(List.of(), List.of("audit.*", "shop.*"));
-        TableSelection frequent = new TableSelection(List.of("shop.*"), List.of());
-
-        assertThat(SeriesRotation.uniteSelections(List.of(hourly, frequent)))
-                .isEqualTo(new TableSelection(List.of(), List.of("audit.*")));
-    }
-
-    @Test
-    void unionHasEverySelectedUserTableAndTheRolesOnlyIfSelected() {
+    void unionHasExactlyTheSelectedTables() {
         for (int index = 0; index < 2_000; index++) {
             List<TableSelection> selections = Stream.generate(() -> new TableSelection(chooseGlobs(), chooseGlobs()))
                     .limit(1 + random.nextInt(3))
                     .toList();
 
-            TableSelection union = SeriesRotation.uniteSelections(selections);
+            TableSelection union = TableSelection.unite(selections);
 
             assertThat(union.matches("system_auth", "roles"))
                     .as("roles of %s", selections)
@@ -39,7 +30,7 @@ class SeriesRotationTest {
             for (String keyspace : List.of("shop", "audit", "other")) {
                 assertThat(List.of("orders", "roles", "items"))
                         .as("tables of %s in %s", keyspace, selections)
-                        .allMatch(table -> union.matches(keyspace, table) || !isSelected(selections, keyspace, table));
+                        .allMatch(table -> union.matches(keyspace, table) == isSelected(selections, keyspace, table));
             }
         }
     }

@@ -98,7 +98,8 @@ public final class SnapshotHandlers implements AutoCloseable {
 
     public void register(MethodTable methods, TransactionFinisher transactions) {
         methods.register(PluginMethods.FINISH_TRANSACTIONS, request -> {
-            TableSelection selection = new TableSelection(request.getIncludesList(), request.getExcludesList());
+            TableSelection selection = TableSelection.parse(
+                    request.getIncludesList(), request.getExcludesList(), request.getAlternativesList());
             return transactions.finishTransactions(
                     metadata -> TableFilters.listTables(
                             metadata.schema, TableFilters.createFilter(metadata.schema, selection, false)),

@@ -49,7 +49,8 @@ final class SnapshotProcedure implements AutoCloseable {
         CreateSnapshotRequest request = snapshot.getRequest();
         TableFilter filter = TableFilters.createFilter(
                 start.schema,
-                new TableSelection(request.getIncludesList(), request.getExcludesList()),
+                TableSelection.parse(
+                        request.getIncludesList(), request.getExcludesList(), request.getAlternativesList()),
                 request.getExcludesOtherCase());
         Optional<CutProcedure.Cut> cut = cuts.startCut(snapshot, bases, start.schema, filter);
         Set<TableId> droppedIds =

@@ -1,14 +1,14 @@
 package io.schemafence.protocol.selection;
 
 /** Compares globs of {@code keyspace.table} names: {@code *} matches any characters and {@code ?} matches one. */
-final class Globs {
+public final class Globs {
     private Globs() {}
 
     /**
      * Returns whether {@code glob} matches {@code name}. If {@code name} is a glob too, true means that {@code glob} matches
      * all that it matches. Backtracks only to the last star, so no glob takes exponential time.
      */
-    static boolean matchesGlob(String glob, String name) {
+    public static boolean matchesGlob(String glob, String name) {
         int globIndex = 0;
         int nameIndex = 0;
         int starIndex = -1;

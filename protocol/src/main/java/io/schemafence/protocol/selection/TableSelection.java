@@ -1,6 +1,8 @@
 package io.schemafence.protocol.selection;
 
+import com.google.common.collect.Lists;
 import io.schemafence.protocol.format.TableDefinition;
+import io.schemafence.protocol.format.TableGlobs;
 import io.schemafence.protocol.input.InvalidInputException;
 import java.util.Collection;
 import java.util.List;
@@ -15,8 +17,10 @@ import java.util.stream.Stream;
  *
  * @param includes a table must match one of these; empty selects every table
  * @param excludes a table must match none of these
+ * @param alternatives empty unless this is a {@link #unite union}. A table must then match one of these, and the globs only
+ *     summarize them
  */
-public record TableSelection(List<String> includes, List<String> excludes) {
+public record TableSelection(List<String> includes, List<String> excludes, List<TableSelection> alternatives) {
     public static final TableSelection ALL = new TableSelection(List.of(), List.of());
 
     public static final int MAX_GLOB_COUNT = 1_000;
@@ -25,10 +29,58 @@ public record TableSelection(List<String> includes, List<String> excludes) {
     public TableSelection {
         includes = normalizeGlobs("include", includes);
         excludes = normalizeGlobs("exclude", excludes);
+        alternatives = List.copyOf(alternatives);
+    }
+
+    public TableSelection(List<String> includes, List<String> excludes) {
+        this(includes, excludes, List.of());
+    }
+
+    /** Returns the selection that a message has in these three fields. */
+    public static TableSelection parse(List<String> includes, List<String> excludes, List<TableGlobs> alternatives) {
+        return new TableSelection(
+                includes,
+                excludes,
+                Lists.transform(
+                        alternatives, globs -> new TableSelection(globs.getIncludesList(), globs.getExcludesList())));
+    }
+
+    /** Returns the selection of exactly the tables that one of {@code selections} has. None of these may be a union. */
+    public static TableSelection unite(List<TableSelection> selections) {
+        if (selections.size() == 1 || selections.contains(ALL)) {
+            return selections.size() == 1 ? selections.get(0) : ALL;
+        }
+        List<String> includes = selections.stream()
+                .flatMap(selection -> selection.includes.stream())
+                .distinct()
+                .toList();
+        boolean listsIncludes = includes.size() <= MAX_GLOB_COUNT
+                && selections.stream().noneMatch(selection -> selection.includes.isEmpty());
+        return new TableSelection(
+                listsIncludes ? includes : List.of(),
+                selections.get(0).excludes.stream()
+                        .filter(glob -> selections.stream().allMatch(selection -> selection.excludes.contains(glob)))
+                        .toList(),
+                selections);
+    }
+
+    /** Returns the {@code alternatives} for a message. */
+    public List<TableGlobs> describeAlternatives() {
+        return alternatives.stream()
+                .map(selection -> TableGlobs.newBuilder()
+                        .addAllIncludes(selection.includes)
+                        .addAllExcludes(selection.excludes)
+                        .build())
+                .toList();
+    }
+
+    /** Returns the selections whose union this is, or else this one. */
+    public List<TableSelection> listParts() {
+        return alternatives.isEmpty() ? List.of(this) : alternatives;
     }
 
     public boolean isWholeCluster() {
-        return includes.isEmpty() && excludes.isEmpty();
+        return includes.isEmpty() && excludes.isEmpty() && alternatives.isEmpty();
     }
 
     public boolean matches(String keyspace, String table) {
@@ -43,6 +95,9 @@ public record TableSelection(List<String> includes, List<String> excludes) {
      * tables therefore has their rows only if an include glob names their keyspace. No restore reads them.
      */
     public boolean selectsRows(String keyspace, String table) {
+        if (!alternatives.isEmpty()) {
+            return alternatives.stream().anyMatch(selection -> selection.selectsRows(keyspace, table));
+        }
         boolean holdsValuesOfOtherTables = keyspace.equals("system_traces")
                 || (keyspace.equals("system_distributed") && table.equals("compression_dictionaries"));
         return matches(keyspace, table)
@@ -53,12 +108,18 @@ public record TableSelection(List<String> includes, List<String> excludes) {
                                         glob.startsWith(keyspace) && Globs.matchesGlob(glob, keyspace + "." + table)));
     }
 
-    private boolean matchesName(String name) {
-        return (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name);
+    /** Like {@link #matches}, for a {@code keyspace.table}. */
+    public boolean matchesName(String name) {
+        return alternatives.isEmpty()
+                ? (includes.isEmpty() || matchesAnyGlob(includes, name)) && !matchesAnyGlob(excludes, name)
+                : alternatives.stream().anyMatch(selection -> selection.matchesName(name));
     }
 
     /** A view holds the rows of its base table, so it is selected only together with that table. */
     public boolean matchesDefinition(TableDefinition table) {
+        if (!alternatives.isEmpty()) {
+            return alternatives.stream().anyMatch(selection -> selection.matchesDefinition(table));
+        }
         return selectsRows(table.getKeyspace(), table.getName())
                 && (!table.hasView()
                         || matches(table.getKeyspace(), table.getView().getBaseTableName()));
@@ -80,6 +141,13 @@ public record TableSelection(List<String> includes, List<String> excludes) {
      * table, because the glob may mean it. An include glob with its exact name shows that it does not.
      */
     public Optional<String> findExcludeInOtherCase(String keyspace, String table) {
+        if (!alternatives.isEmpty()) {
+            return alternatives.stream()
+                    .filter(selection -> selection.matches(keyspace, table))
+                    .map(selection -> selection.findExcludeInOtherCase(keyspace, table))
+                    .reduce((first, second) -> second.isEmpty() ? second : first)
+                    .orElse(Optional.empty());
+        }
         return excludes.stream()
                 .filter(glob -> matchesOnlyInOtherCase(glob, keyspace + "." + table))
                 .findFirst();

@@ -8,11 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Selects the backups that the age metrics and {@code verify latest} cover: the newest backup of the cluster or, if some
- * schedule has include globs and none selects all tables, the newest of each schedule. A newer backup of all tables counts for each schedule.
+ * Selects the backups that the age metrics and {@code verify latest} cover: the newest backup of the cluster or, if the
+ * schedules have include globs or differ, and none selects all tables, the newest of each schedule. A newer backup of all tables counts for each schedule.
  */
 public final class MonitoredBackups {
     private static final Comparator<BackupEntry> OLDEST_FIRST =
@@ -44,8 +45,9 @@ public final class MonitoredBackups {
     private List<Optional<BackupEntry>> findNewestOfEach(Predicate<BackupEntry> filter) {
         Map<String, TableSelection> selections = history.getScheduledSelections();
         if (selections.values().stream().anyMatch(TableSelection::isWholeCluster)
-                || selections.values().stream()
-                        .allMatch(selection -> selection.includes().isEmpty())) {
+                || (Set.copyOf(selections.values()).size() <= 1
+                        && selections.values().stream()
+                                .allMatch(selection -> selection.includes().isEmpty()))) {
             return List.of(history.findNewestOfCluster(filter));
         }
         return history.getScheduleNames().stream()

@@ -1,7 +1,9 @@
 package io.schemafence.repository.catalog;
 
+import com.google.common.collect.Lists;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
+import io.schemafence.protocol.selection.Globs;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import java.util.List;
@@ -89,7 +91,16 @@ public record BackupEntry(
 
     /** Returns whether this backup is known to be restorable for all of {@code tables}. */
     public boolean restoresTables(TableSet tables) {
-        return tables.isSubsetOf(List.of(getRestorableTables()));
+        return tables.isSubsetOf(List.of(getRestorableTables()))
+                && tables.isSubsetOf(Lists.transform(parameters.selection().listParts(), TableSet::of));
+    }
+
+    /** Returns whether this backup holds the user table {@code keyspace.table} whole, or none had that name. */
+    public boolean restoresTable(String qualifiedName) {
+        return isCommitted()
+                && parameters.selection().matchesName(qualifiedName)
+                && getUnrestorableTables().getGlobs().stream()
+                        .noneMatch(glob -> Globs.matchesGlob(glob, qualifiedName));
     }
 
     /**

@@ -18,8 +18,4 @@ public record BackupParameters(
         boolean requireAllReplicas,
         Duration timeout,
         @Nullable ScheduleSlot slot,
-        Epoch requestEpoch) {
-    public BackupParameters withSelection(TableSelection newSelection) {
-        return new BackupParameters(newSelection, requireAllReplicas, timeout, slot, requestEpoch);
-    }
-}
+        Epoch requestEpoch) {}

@@ -275,6 +275,16 @@ public record CatalogState(
                 .toList());
     }
 
+    /** Returns the selections whose tables the log holds: those of the schedules, or without one, those of the backups so far. */
+    public List<TableSelection> listLoggedSelections(LogPolicy policy) {
+        List<TableSelection> selections = policy.selections().isEmpty()
+                ? RequestedSelections.ofState(this).selections()
+                : policy.selections();
+        return selections.isEmpty() || selections.contains(TableSelection.ALL)
+                ? List.of(TableSelection.ALL)
+                : selections;
+    }
+
     /** Returns the backups that a running backup has pinned, newest first. */
     public List<BackupEntry> getPinnedBackups(BackupId runningId) {
         return ReuseState.sortNewestFirst(reuse.getPins(runningId).backups().stream()

@@ -52,8 +52,15 @@ final class CommonFormat {
 
     static final StoredType<TableSelection> SELECTION = StoredType.ofObject(
             (selection, fields) -> fields.put("includes", listOf(TEXT), selection.includes())
-                    .put("excludes", listOf(TEXT), selection.excludes()),
-            fields -> new TableSelection(fields.get("includes", listOf(TEXT)), fields.get("excludes", listOf(TEXT))));
+                    .put("excludes", listOf(TEXT), selection.excludes())
+                    .put(
+                            "alternatives",
+                            listOf(CommonFormat.SELECTION),
+                            selection.alternatives().isEmpty() ? null : selection.alternatives()),
+            fields -> new TableSelection(
+                    fields.get("includes", listOf(TEXT)),
+                    fields.get("excludes", listOf(TEXT)),
+                    fields.getOrDefault("alternatives", listOf(CommonFormat.SELECTION), List.of())));
 
     static final StoredType<BlobReference> BLOB = StoredType.ofObject(
             (blob, fields) -> fields.put("key", TEXT, blob.getKey())

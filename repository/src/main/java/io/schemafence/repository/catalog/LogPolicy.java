@@ -35,11 +35,4 @@ public record LogPolicy(Duration baseAge, List<TableSelection> selections, Durat
     public LogPolicy(Duration baseAge, List<TableSelection> selections) {
         this(baseAge, selections, Duration.ZERO);
     }
-
-    /** Returns the selections whose tables the log holds. */
-    public List<TableSelection> getLoggedSelections() {
-        return selections.isEmpty() || selections.contains(TableSelection.ALL)
-                ? List.of(TableSelection.ALL)
-                : selections;
-    }
 }

@@ -14,11 +14,19 @@ final class SessionFormat {
     static final StoredType<SessionState> STATE = StoredType.ofObject(
             (state, fields) -> fields.put("open", mapOf(SESSION_ID, PINS), state.open())
                     .put("closed", mapOf(SESSION_ID, LONG), state.closed())
-                    .put("removed", listOf(SESSION_ID), state.removed()),
+                    .put("removed", listOf(SESSION_ID), state.removed())
+                    .put(
+                            "requested_selections",
+                            listOf(CommonFormat.SELECTION),
+                            state.requested().selections().isEmpty()
+                                    ? null
+                                    : state.requested().selections()),
             fields -> new SessionState(
                     fields.get("open", mapOf(SESSION_ID, PINS)),
                     fields.get("closed", mapOf(SESSION_ID, LONG)),
-                    fields.get("removed", listOf(SESSION_ID))));
+                    fields.get("removed", listOf(SESSION_ID)),
+                    new RequestedSelections(
+                            fields.getOrDefault("requested_selections", listOf(CommonFormat.SELECTION), List.of()))));
 
     static final StoredType<LogPolicy> LOG_POLICY = StoredType.ofObject(
             (policy, fields) -> fields.put("base_age", CommonFormat.DURATION, policy.baseAge())

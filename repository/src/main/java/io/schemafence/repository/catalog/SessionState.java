@@ -17,9 +17,14 @@ import java.util.stream.Stream;
  * @param open the pins of each open session
  * @param closed the sessions that cleanup has not finished with, each with the position at which it was last protected
  * @param removed the sessions that cleanup removed most recently, so that their late writes can be deleted
+ * @param requested what the log holds without a schedule
  */
-public record SessionState(Map<SessionId, Pins> open, Map<SessionId, Long> closed, List<SessionId> removed) {
-    static final SessionState EMPTY = new SessionState(Map.of(), Map.of(), List.of());
+public record SessionState(
+        Map<SessionId, Pins> open,
+        Map<SessionId, Long> closed,
+        List<SessionId> removed,
+        RequestedSelections requested) {
+    static final SessionState EMPTY = new SessionState(Map.of(), Map.of(), List.of(), RequestedSelections.NONE);
     private static final int MAX_REMOVED_COUNT = 2_000;
 
     public SessionState {
@@ -30,7 +35,7 @@ public record SessionState(Map<SessionId, Pins> open, Map<SessionId, Long> close
 
     /** Returns whether no session was ever opened. */
     public boolean isEmpty() {
-        return equals(EMPTY);
+        return open.isEmpty() && closed.isEmpty() && removed.isEmpty();
     }
 
     /** Returns the open session under which agents write: the one with the highest ID. */
@@ -55,20 +60,20 @@ public record SessionState(Map<SessionId, Pins> open, Map<SessionId, Long> close
     SessionState openSession(SessionId id, Pins pins) {
         Map<SessionId, Pins> nextOpen = new HashMap<>(open);
         nextOpen.put(id, pins);
-        return new SessionState(nextOpen, closed, removed);
+        return new SessionState(nextOpen, closed, removed, requested);
     }
 
     SessionState closeSession(SessionId id, long position) {
         Map<SessionId, Long> nextClosed = new HashMap<>(closed);
         nextClosed.put(id, position);
-        return new SessionState(Maps.filterKeys(open, other -> !id.equals(other)), nextClosed, removed);
+        return new SessionState(Maps.filterKeys(open, other -> !id.equals(other)), nextClosed, removed, requested);
     }
 
     /** Notes that no cleanup before {@code position} can have examined {@code protectedIds}. */
     SessionState deferCleanup(Set<SessionId> protectedIds, long position) {
         Map<SessionId, Long> nextClosed = new HashMap<>(closed);
         protectedIds.forEach(id -> nextClosed.replace(id, position));
-        return new SessionState(open, nextClosed, removed);
+        return new SessionState(open, nextClosed, removed, requested);
     }
 
     SessionState removeSession(SessionId id) {
@@ -77,6 +82,11 @@ public record SessionState(Map<SessionId, Pins> open, Map<SessionId, Long> close
                 Maps.filterKeys(closed, other -> !id.equals(other)),
                 Stream.concat(removed.stream(), Stream.of(id))
                         .skip(Math.max(0, removed.size() + 1 - MAX_REMOVED_COUNT))
-                        .toList());
+                        .toList(),
+                requested);
+    }
+
+    SessionState withRequested(RequestedSelections selections) {
+        return new SessionState(open, closed, removed, selections);
     }
 }

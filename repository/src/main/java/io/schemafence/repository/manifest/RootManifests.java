@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
+import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
@@ -64,6 +65,12 @@ public final class RootManifests {
                 .map(BlobReference::getKey)
                 .distinct()
                 .toList();
+    }
+
+    /** With the manifest's schema, which is that at the barrier, this defines the set of its tables. */
+    public static TableSelection getSelection(RootManifestOrBuilder manifest) {
+        return TableSelection.parse(
+                manifest.getIncludesList(), manifest.getExcludesList(), manifest.getAlternativesList());
     }
 
     /** Returns the tables of which a recovery point has saved less than a quorum of replicas, because nodes omitted them. */

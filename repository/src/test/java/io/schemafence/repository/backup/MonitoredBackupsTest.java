@@ -2,7 +2,6 @@ package io.schemafence.repository.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.catalog.BackupEntry;
@@ -44,7 +43,6 @@ class MonitoredBackupsTest {
 
     /** journal/exclude-schedules-hide-each-other.md */
     @Test
-    @ExpectedFailure("backups of two exclude schedules")
     void eachOfTwoSchedulesWithDifferentExcludesCounts() {
         BackupId shop = history.addScheduled("shop", new TableSelection(List.of(), List.of("bank.*")));
         BackupId bank = history.addScheduled("bank", new TableSelection(List.of(), List.of("shop.*")));

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
@@ -63,7 +64,7 @@ final class ImplicitLog {
     synchronized void pauseRenewals() {
         paused = true;
         cluster.runJson("schedule", "pause");
-        takeAndRemoveBackup();
+        removeBackup(ContinuousBackups.takeBackup(cluster, "--include", "system_auth.*"));
     }
 
     /** Closes the open sessions and expires their points, as the managers would after the window. */
@@ -115,12 +116,16 @@ final class ImplicitLog {
         if (list.exitCode() != 0 || !list.parseJson().isEmpty()) {
             return false;
         }
-        takeAndRemoveBackup();
+        // Without a schedule, the log holds the tables that backups have selected. The test's tables may make this one
+        // incomplete.
+        CommandResult backup = cluster.runCli("backup", "--json");
+        assertThat(backup.exitCode()).as("%s", backup).isIn(0, 3);
+        removeBackup(backup.parseJson().path("id").asText());
         return true;
     }
 
-    private void takeAndRemoveBackup() {
-        cluster.runJson("expire", ContinuousBackups.takeBackup(cluster, "--include", "system_auth.*"), "--yes");
+    private void removeBackup(String id) {
+        cluster.runJson("expire", id, "--yes");
         cluster.runJson("cleanup");
     }
 

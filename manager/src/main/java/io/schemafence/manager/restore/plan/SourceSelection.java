@@ -9,7 +9,6 @@ import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.selection.TableDependencies;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.RootManifests;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The part of a backup that a request selects, under the names that it gets on the target. */
 public final class SourceSelection {
@@ -29,6 +29,7 @@ public final class SourceSelection {
     private final SchemaIndex schema;
     private final Findings findings;
     private final Set<TableId> omittedIds;
+    private final boolean requestsAllSaved;
     /** The IDs of the views that the backup's globs do not select and that Cassandra would not create. */
     private final Set<ByteString> rejectedViewIds;
 
@@ -61,6 +62,15 @@ public final class SourceSelection {
         source.schema().getKeyspacesList().stream()
                 .filter(this::isWholeKeyspaceSelected)
                 .forEach(keyspace -> addKeyspace(renameKeyspace(keyspace.getName()), keyspace));
+        requestsAllSaved = Stream.concat(
+                        source.schema().getKeyspacesList().stream()
+                                .map(keyspace -> new TableName(keyspace.getName(), "")),
+                        source.schema().getTablesList().stream()
+                                .filter(table -> !table.hasView())
+                                .map(TableName::of))
+                .filter(name ->
+                        !SystemKeyspaces.contains(name.keyspace()) && saved.matches(name.keyspace(), name.table()))
+                .allMatch(name -> requested.matches(name.keyspace(), name.table()));
         List<StandaloneTable> candidates = listCandidates(source);
         candidates.forEach(this::considerTable);
         reportSkippedTables(source);
@@ -84,9 +94,9 @@ public final class SourceSelection {
         return tables.stream().map(SelectedTable::source).toList();
     }
 
-    /** Returns whether the request's globs select every table that the backup's did, and none is skipped. */
+    /** Returns whether the request selects every user table and keyspace of the backup, and none is skipped. */
     public boolean includesAllTables() {
-        return skippedNames.isEmpty() && TableSet.of(saved).isSubsetOf(List.of(TableSet.of(requested)));
+        return skippedNames.isEmpty() && requestsAllSaved;
     }
 
     List<KeyspaceDefinition> getKeyspaces() {
@@ -98,7 +108,7 @@ public final class SourceSelection {
     }
 
     static TableSelection getSavedSelection(RootManifest root) {
-        return new TableSelection(root.getIncludesList(), root.getExcludesList());
+        return RootManifests.getSelection(root);
     }
 
     /** A glob that matches the empty table name, such as {@code keyspace.*}, selects the keyspace itself. */
@@ -260,9 +270,15 @@ public final class SourceSelection {
     private void checkEveryArgumentIsUsed(RestoreSource source, List<StandaloneTable> candidates) {
         List<String> allNames = new ArrayList<>();
         List<String> restorableNames = new ArrayList<>();
+        Set<String> keyspacesWithTables = source.schema().getTablesList().stream()
+                .map(TableDefinition::getKeyspace)
+                .collect(Collectors.toSet());
         for (KeyspaceDefinition keyspace : source.schema().getKeyspacesList()) {
             allNames.add(keyspace.getName() + ".");
-            if (!SystemKeyspaces.contains(keyspace.getName()) && saved.matches(keyspace.getName(), "")) {
+            // Otherwise a backup that excludes each of its tables would seem to restore the keyspace.
+            if (!keyspacesWithTables.contains(keyspace.getName())
+                    && !SystemKeyspaces.contains(keyspace.getName())
+                    && saved.matches(keyspace.getName(), "")) {
                 restorableNames.add(keyspace.getName() + ".");
             }
         }

@@ -3,7 +3,6 @@ package io.schemafence.manager.restore.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.format.CoverageLevel;
@@ -68,7 +67,6 @@ class RestorePlannerTest {
     }
 
     @Test
-    @ExpectedFailure("problems of a glob that matches no saved table")
     void keyspaceWhoseTablesTheBackupExcludedMatchesNoInclude() {
         root.addExcludes("shop.items").addExcludes("shop.orders");
 

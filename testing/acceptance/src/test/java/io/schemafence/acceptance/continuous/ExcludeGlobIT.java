@@ -74,6 +74,43 @@ class ExcludeGlobIT {
                 .isFalse();
     }
 
+    @Test
+    void withoutAScheduleStoresOnlyTablesThatABackupHasSelected() {
+        TestCluster cluster = FIXTURE.startCluster(
+                settings -> settings.nodeCount(1).continuous(true).putConfig("continuous.window", "30s"));
+        cluster.executeCql(
+                "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+        for (String table : List.of("shop.cards", "shop.orders", "shop.users")) {
+            cluster.executeCql(
+                    "CREATE TABLE " + table + " (k int PRIMARY KEY, v blob) WITH compression = {'enabled': false}");
+        }
+        cluster.executeCql(
+                "CREATE TABLE shop.pins (k int PRIMARY KEY, v blob) WITH COMPACT STORAGE AND compression = {'enabled': false}");
+        String firstId = ContinuousBackups.takeBackup(
+                cluster, "--exclude", "*.cards", "--exclude", "*.pins", "--exclude", "shop.users");
+        ContinuousBackups.takeBackup(
+                cluster, "--exclude", "shop.cards", "--exclude", "shop.pins", "--exclude", "shop.orders");
+        cluster.runJson("expire", firstId, "--yes");
+        writeUntilLogged(cluster, generateValue(1));
+        for (String table : List.of("shop.cards", "shop.pins")) {
+            cluster.executeCql("INSERT INTO " + table + " (k, v) VALUES (0, ?)", ByteBuffer.wrap(generateValue(2)));
+        }
+        cluster.executeCql("INSERT INTO shop.users (k, v) VALUES (0, ?)", ByteBuffer.wrap(generateValue(3)));
+        cluster.getNode(1).flushTables("shop");
+
+        String pointId = ContinuousBackups.awaitNewPoint(cluster);
+
+        assertThat(cluster.runJson("show", pointId).path("status").asText()).isEqualTo("restorable");
+        cluster.runJson("restore", pointId, "--rename", "shop=copy");
+        assertThat(cluster.executeCql("SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'copy'"))
+                .map(row -> row.getString(0))
+                .containsExactly("orders", "users");
+        assertThat(ContinuousBackups.readRows(cluster, "copy.users")).hasSize(1);
+        assertThat(isStored(cluster, generateValue(2)))
+                .as("the repository has an excluded row")
+                .isFalse();
+    }
+
     private static void writeUntilLogged(TestCluster cluster, byte[] value) {
         Polling.waitUntil("the log has a row of shop.orders", () -> {
             cluster.executeCql("INSERT INTO shop.orders (k, v) VALUES (0, ?)", ByteBuffer.wrap(value));

@@ -88,6 +88,9 @@ class LostObjectIT {
     @Test
     @Order(2)
     void backupUploadsAgainWhatTheStoreLosesWhileItRuns() {
+        // Otherwise a point would store the rows first.
+        ContinuousBackups.stopPoints(cluster);
+        ContinuousBackups.configureAgents(cluster);
         cluster.executeCql("CREATE TABLE shop.events (k int PRIMARY KEY, v blob) WITH COMPACT STORAGE");
         Random random = new Random(1);
         for (int key = 0; key < 200; key++) {
@@ -112,9 +115,9 @@ class LostObjectIT {
         cluster.runJson("verify", backupId, "--read-data");
     }
 
-    /** Points omit that table. */
     @AfterEach
-    void dropEventsTable() {
+    void dropEventsTableAndResumePoints() {
+        cluster.runJson("schedule", "resume");
         cluster.executeCql("DROP TABLE IF EXISTS shop.events");
     }
 
