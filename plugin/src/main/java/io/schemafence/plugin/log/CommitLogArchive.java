@@ -33,6 +33,7 @@ public final class CommitLogArchive implements MutationLog {
 
     private final LinkDirectory directory = new LinkDirectory();
     private final Consumer<ByteString> baseInvalidator;
+    private final UnusedUpdates.Probe probe;
     private volatile @Nullable RetainedLog currentLog;
     private volatile long minimumFreeBytes;
     private String lastEndCause = "Cassandra or its plugin was restarted";
@@ -40,7 +41,8 @@ public final class CommitLogArchive implements MutationLog {
     private boolean areGenerationsSealed;
 
     /** {@code baseInvalidator} gets the ID of each table of which a read skips an update, before the agent gets the response. */
-    public CommitLogArchive(Consumer<ByteString> baseInvalidator) {
+    public CommitLogArchive(Consumer<ByteString> baseInvalidator, UnusedUpdates.Probe probe) {
+        this.probe = probe;
         this.baseInvalidator = baseInvalidator;
     }
 
@@ -178,6 +180,7 @@ public final class CommitLogArchive implements MutationLog {
                     request.getAfter(),
                     request.getStoredPosition(),
                     request.getAcceptsSkippedUpdates() && !areGenerationsSealed,
+                    probe,
                     buffer);
             response.ifPresent(range ->
                     range.getSkippedUpdatesList().forEach(update -> baseInvalidator.accept(update.getTableId())));
@@ -194,7 +197,7 @@ public final class CommitLogArchive implements MutationLog {
             throw new PluginException(CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + e, e);
         }
         startMaintenance(log);
-        return log.readRange(log.getStoredPosition(), 0, false, buffer).orElseThrow(() -> {
+        return log.readRange(log.getStoredPosition(), 0, false, probe, buffer).orElseThrow(() -> {
             stopLog("The log could not start");
             return new PluginException(
                     CallStatus.Code.RESOURCE_EXHAUSTED, "Cannot retain the commit log: " + lastEndCause);

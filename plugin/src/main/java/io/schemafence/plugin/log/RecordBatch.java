@@ -17,19 +17,29 @@ final class RecordBatch implements MutationSplitter.UpdateConsumer {
     /** Cassandra's default max_mutation_size. The agent's heap holds several copies of an update (journal/log-runs.md). */
     static final int MAX_UPDATE_BYTES = 16 << 20;
 
+    @FunctionalInterface
+    interface UpdateFilter {
+        boolean isUnused(TableId tableId, long position);
+    }
+
+    private final UpdateFilter filter;
     private final List<SkippedUpdate> skippedUpdates = new ArrayList<>();
     private final ReusableBuffer buffer;
     private final long lastRequiredPosition;
     private int byteCount;
 
     /** Fills the empty {@code buffer}. An oversized update is skipped if it is after {@code lastRequiredPosition}, and refused otherwise. */
-    RecordBatch(ReusableBuffer buffer, long lastRequiredPosition) {
+    RecordBatch(ReusableBuffer buffer, long lastRequiredPosition, UpdateFilter filter) {
+        this.filter = filter;
         this.buffer = buffer;
         this.lastRequiredPosition = lastRequiredPosition;
     }
 
     @Override
     public void acceptUpdate(TableId tableId, long position, byte[] bytes, int offset, int length) throws IOException {
+        if (filter.isUnused(tableId, position)) {
+            return;
+        }
         if (length > MAX_UPDATE_BYTES && position > lastRequiredPosition) {
             skippedUpdates.add(SkippedUpdate.newBuilder()
                     .setTableId(new io.schemafence.protocol.id.TableId(tableId.asUUID()).toBytes())

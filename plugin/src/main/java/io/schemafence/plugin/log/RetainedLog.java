@@ -50,6 +50,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     private final LogPositions positions;
     private final LogMarks marks;
     private final LogReader reader;
+    private final UnusedUpdates unusedUpdates;
 
     /** The end of the resumed seal. A rollback of the disk would bring back its generations, so no update up to it is skipped. */
     private final long sealedPosition;
@@ -74,6 +75,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         positions = isNew ? links.startLinks() : links.resumeLinks(state);
         marks = new LogMarks(positions, clock, state.getMarksList());
         droppedTables.resumeDrops(state.getDropsList());
+        unusedUpdates = new UnusedUpdates(positions::readEnd, System::nanoTime);
         reader = new LogReader(
                 positions,
                 links,
@@ -213,7 +215,11 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
 
     /** Releases the log up to {@code newStoredPosition}, and reads it into {@code buffer}. Returns empty if it has ended. One call at a time. */
     Optional<ReadLogResponse.Builder> readRange(
-            long after, long newStoredPosition, boolean maySkipUpdates, ReusableBuffer buffer) {
+            long after,
+            long newStoredPosition,
+            boolean maySkipUpdates,
+            UnusedUpdates.Probe probe,
+            ReusableBuffer buffer) {
         ReadLogResponse.Builder response = ReadLogResponse.newBuilder();
         runStep(() -> {
             long logEnd = positions.readEnd();
@@ -227,7 +233,8 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
             marks.releaseMarks(storedPosition);
             links.linkNewSegments();
             buffer.clearContent();
-            RecordBatch batch = new RecordBatch(buffer, maySkipUpdates ? sealedPosition : Long.MAX_VALUE);
+            RecordBatch batch = new RecordBatch(
+                    buffer, maySkipUpdates ? sealedPosition : Long.MAX_VALUE, unusedUpdates.startRead(probe));
             long end = hasSupportedEncoding() ? reader.readRecords(after, logEnd, batch) : logEnd;
             response.setLogId(id)
                     .setStart(after)

@@ -3,6 +3,7 @@ package io.schemafence.plugin.seal;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.base.BasePlanner;
+import io.schemafence.plugin.base.Ineligibility;
 import io.schemafence.plugin.base.OnlineReplay;
 import io.schemafence.plugin.log.CommitLogArchive;
 import io.schemafence.plugin.metadata.DecodableMetadata;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class LogContinuity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogContinuity.class);
 
-    private final CommitLogArchive log = new CommitLogArchive(this::invalidateBases);
+    private final CommitLogArchive log =
+            new CommitLogArchive(this::invalidateBases, Ineligibility::observeIneligibility);
     private final BasePlanner planner;
     private final DrainHook drainHook = new DrainHook(() -> writeSeal(log::sealLog));
     private final SealFile file;

@@ -45,7 +45,8 @@ class MutationSplitterTest {
     private final Map<TableId, TableMetadata> definitions = new HashMap<>();
     private final MutationSplitter splitter =
             new MutationSplitter((id, epoch) -> definitions.get(id), table -> !table.name.equals("table0"));
-    private final RecordBatch batch = new RecordBatch(new ReusableBuffer(), Long.MAX_VALUE);
+    private final RecordBatch batch =
+            new RecordBatch(new ReusableBuffer(), Long.MAX_VALUE, (tableId, position) -> false);
 
     @BeforeAll
     static void initializeCassandra() {

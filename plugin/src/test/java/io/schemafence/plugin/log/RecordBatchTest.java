@@ -14,7 +14,7 @@ class RecordBatchTest {
     void refusesOnlyAnUpdateAboveTheLimit() throws IOException {
         TableId tableId = TableId.fromLong(1);
         byte[] bytes = new byte[RecordBatch.MAX_UPDATE_BYTES + 1];
-        RecordBatch batch = new RecordBatch(new ReusableBuffer(), 2);
+        RecordBatch batch = new RecordBatch(new ReusableBuffer(), 2, (id, position) -> false);
 
         batch.acceptUpdate(tableId, 1, bytes, 0, RecordBatch.MAX_UPDATE_BYTES);
 
@@ -27,7 +27,7 @@ class RecordBatchTest {
     @Test
     void skipsAnOversizedUpdateAfterTheLastRequiredPosition() throws IOException {
         byte[] bytes = new byte[RecordBatch.MAX_UPDATE_BYTES + 1];
-        RecordBatch batch = new RecordBatch(new ReusableBuffer(), 2);
+        RecordBatch batch = new RecordBatch(new ReusableBuffer(), 2, (id, position) -> false);
 
         batch.acceptUpdate(TableId.fromLong(1), 3, bytes, 0, bytes.length);
 

@@ -33,6 +33,7 @@ import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
 import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.manifest.DataEntries;
+import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.manifest.SegmentReader;
@@ -45,6 +46,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -208,6 +210,25 @@ public final class ContinuousBackups {
 
     /** Returns, for each saved node, what the backup holds of the table that now has the name {@code table}. */
     public static List<StoredTable> readTable(TestCluster cluster, String backupId, String table) {
+        return readTable(cluster, backupId, readTableId(cluster, table));
+    }
+
+    /** Returns the tables that have an entry in the backup's log that ends after {@code position}. */
+    static Set<TableId> listLoggedTables(TestCluster cluster, String backupId, long position) {
+        Set<TableId> tableIds = new HashSet<>();
+        try (Repository repository = openRepository(cluster)) {
+            for (SavedNode node : readNodes(repository, backupId)) {
+                NodeManifests.read(repository.getStore(), node.getManifest()).getLogRunsList().stream()
+                        .filter(run -> run.hasIndex() && run.getStart() >= position)
+                        .forEach(run -> tableIds.addAll(NodeManifestReader.forRun(repository.getStore(), run)
+                                .getTableSizes()
+                                .keySet()));
+            }
+        }
+        return tableIds;
+    }
+
+    static TableId readTableId(TestCluster cluster, String table) {
         List<String> names = Splitter.on('.').splitToList(table);
         Row row = cluster.executeCql(
                         "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
@@ -219,10 +240,7 @@ public final class ContinuousBackups {
                             names.toArray())
                     .one();
         }
-        return readTable(
-                cluster,
-                backupId,
-                new TableId(requireNonNull(row, table + " does not exist").getUuid(0)));
+        return new TableId(requireNonNull(row, table + " does not exist").getUuid(0));
     }
 
     public static List<StoredTable> readTable(TestCluster cluster, String backupId, TableId tableId) {

@@ -227,6 +227,50 @@ class ContinuousTablesIT {
     }
 
     @Test
+    void logOmitsATableOnlyWhileItIsIneligible() {
+        createTables("unused", "plain");
+        cluster.executeDdl(
+                renderCompactTable("unused.compacted"),
+                "CREATE TABLE unused.counters (id int PRIMARY KEY, total counter)");
+        // The plugin would otherwise find the table eligible, and look again only after 5 s.
+        runWithAgentPaused(() -> {
+            deleteRow("unused.counters", -1);
+            node.flushTables("unused");
+        });
+        String[] tables = {"unused.compacted", "unused.counters"};
+        takeBackup(cluster);
+        // The plugin finds the tables ineligible when it reads these rows, which the next backup awaits.
+        writeUnusedRows(0);
+        long startPosition = ContinuousBackups.readTable(cluster, takeBackup(cluster), "unused.plain")
+                .get(0)
+                .manifest()
+                .getCut()
+                .getPosition();
+        writeUnusedRows(5);
+
+        String backupId = takeFallbackBackup(tables);
+
+        assertThat(ContinuousBackups.listLoggedTables(cluster, backupId, startPosition))
+                .contains(ContinuousBackups.readTableId(cluster, "unused.plain"))
+                .doesNotContain(
+                        ContinuousBackups.readTableId(cluster, tables[0]),
+                        ContinuousBackups.readTableId(cluster, tables[1]));
+        assertRestores(backupId, "unused_copy", tables);
+
+        cluster.executeDdl("ALTER TABLE unused.compacted DROP COMPACT STORAGE", "TRUNCATE unused.counters");
+        writeUnusedRows(10);
+        awaitEligibility(tables);
+        takeFallbackBackup(tables);
+        writeUnusedRows(15);
+        assertRestores(takeLogBackup(tables), "unused_logged", tables);
+    }
+
+    private static void writeUnusedRows(int firstId) {
+        insertRows(firstId, firstId + 5, "unused.plain", "unused.compacted");
+        cluster.executeCql("UPDATE unused.counters SET total = total + 1 WHERE id = ?", firstId);
+    }
+
+    @Test
     void recordsOutliveColumnChanges() {
         String[] tables = createTables("altered", "renamed", "readded");
         insertRows(0, 5, tables);
