@@ -54,6 +54,17 @@ class BenchmarkIT {
         assertThat(result.stdout()).contains("checked rows: median", "serial store requests: median");
     }
 
+    @Test
+    void comparesKindsOfTablesAndRestoresAPoint(@TempDir Path directory) {
+        CommandResult result = runBenchmark(
+                "difficult --store directory --nodes 1 --write-rate 200 --window-seconds 1 --set continuous.window=30s",
+                directory);
+
+        assertThat(result.stdout())
+                .contains("checked writes: median", "counter backup s: median")
+                .containsPattern("\\n(\\d+) of \\1 points restorable; slowest kind .* over plain .*\\n?$");
+    }
+
     private static CommandResult runBenchmark(String scenario, Path directory) {
         return runBenchmark(scenario, 20, directory);
     }

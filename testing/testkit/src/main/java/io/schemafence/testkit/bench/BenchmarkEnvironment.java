@@ -318,7 +318,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     }
 
     /** Starts a cluster on the same repository, passes it to {@code action} with a client, and deletes it. */
-    void runOnEmptyCluster(BiConsumer<LocalCluster, RowClient> action) {
+    public void runOnEmptyCluster(BiConsumer<LocalCluster, RowClient> action) {
         LocalCluster target = createCluster("target", targetSubnet);
         target.start();
         try (target;

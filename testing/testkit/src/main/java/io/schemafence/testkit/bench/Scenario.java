@@ -1,5 +1,6 @@
 package io.schemafence.testkit.bench;
 
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The benchmarks that run on one machine, with their default sizes. */
@@ -12,7 +13,8 @@ public enum Scenario {
     RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g")),
     LARGE_RESTORE(new Shape(6, 4, 6_700_000_000L, 4, 3_300_000_000L, 4000, "4g")),
     LARGE_NODE(new Shape(1, 9000, 100_000_000, 1000, 0, 230, "22g")),
-    SLOW_STORE(new Shape(3, 1000, 500_000_000, 300, 0, 500, "4g"));
+    SLOW_STORE(new Shape(3, 1000, 500_000_000, 300, 0, 500, "4g")),
+    DIFFICULT(new Shape(3, 10, 10_000_000, 10, 0, 500, "2g"));
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of numbers and a string.
     private final Shape defaultShape;
@@ -27,7 +29,8 @@ public enum Scenario {
 
     /** Returns whether the scenario has the mixed workload and continuous backup. */
     boolean hasTraffic() {
-        return this == LARGE_RESTORE || this == LOADED || this == FAULTS || this == LARGE_NODE || this == SLOW_STORE;
+        return EnumSet.of(LARGE_RESTORE, LOADED, FAULTS, LARGE_NODE, SLOW_STORE, DIFFICULT)
+                .contains(this);
     }
 
     @Override

@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
             LargeRestoreCommand.class,
             LargeNodeCommand.class,
             SlowStoreCommand.class,
+            DifficultCommand.class,
             CommandsCommand.class,
             DensityCommand.class,
             HistoryCommand.class,
