@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Renders the field {@code continuous} of the status. */
 final class ContinuousText {
     private static final int MAX_NAMED_TABLE_COUNT = 3;
+    private static final int NOTABLE_LAG_SECONDS = 120;
 
     private ContinuousText() {}
 
@@ -24,9 +25,15 @@ final class ContinuousText {
         return continuous.path("open_session_count").asInt() > 0 ? "on" : "starts once a backup has ended";
     }
 
-    static String renderLogs(JsonNode nodes) {
+    static String renderLogs(JsonNode nodes, boolean showsAll) {
         TextTable table = new TextTable().addRow("ADDRESS", "LOG", "LAG", "BASES", "GAPS", "LAST GAP");
-        for (JsonNode node : nodes) {
+        RowLimit limit = RowLimit.selectRows(
+                nodes.valueStream().toList(),
+                node -> !node.path("storing").asBoolean()
+                        || node.path("lag_seconds").asDouble() > NOTABLE_LAG_SECONDS,
+                showsAll,
+                "logs");
+        for (JsonNode node : limit.rows()) {
             table.addRow(
                     node.path("address"),
                     node.path("storing").asBoolean() ? "up" : "down",
@@ -36,7 +43,9 @@ final class ContinuousText {
                     node.path("gap_count"),
                     node.path("last_gap_cause"));
         }
-        return nodes.isEmpty() ? "" : table + "\n" + renderFallbacks(nodes);
+        return nodes.isEmpty()
+                ? ""
+                : (limit.rows().isEmpty() ? "" : table) + limit.remainder() + "\n" + renderFallbacks(nodes);
     }
 
     /** Shows, for each cause, the tables of the node that has the most. */

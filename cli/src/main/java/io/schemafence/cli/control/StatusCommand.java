@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
@@ -25,6 +26,9 @@ final class StatusCommand extends Subcommand {
 
     private static final int MAX_SIMILAR_PROBLEM_COUNT = 5;
 
+    @Option(names = "--all", description = "List every node, also on a large cluster.")
+    boolean showsAll;
+
     @Override
     public Integer call() throws InterruptedException {
         JsonNode status = readStatus();
@@ -34,7 +38,7 @@ final class StatusCommand extends Subcommand {
                         json -> renderSummary(json)
                                 + renderNodes(json.path("nodes"))
                                 + ContinuousText.renderLogs(
-                                        json.path("continuous").path("nodes"))
+                                        json.path("continuous").path("nodes"), showsAll)
                                 + renderProblems(json.path("problems")));
         return status.path("healthy").asBoolean() ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }
@@ -120,7 +124,7 @@ final class StatusCommand extends Subcommand {
                 : "none";
     }
 
-    private static String renderNodes(JsonNode nodes) {
+    private String renderNodes(JsonNode nodes) {
         TextTable table = new TextTable()
                 .addRow(
                         "ADDRESS",
@@ -133,7 +137,12 @@ final class StatusCommand extends Subcommand {
                         "EPOCH",
                         "LAST BACKUP",
                         "AGENT VERSION");
-        for (JsonNode node : nodes) {
+        RowLimit limit = RowLimit.selectRows(
+                nodes.valueStream().toList(),
+                node -> !node.path("alive").asBoolean() || !node.path("ready").asBoolean(),
+                showsAll,
+                "nodes");
+        for (JsonNode node : limit.rows()) {
             table.addRow(
                     node.path("address"),
                     node.path("host_id"),
@@ -146,7 +155,7 @@ final class StatusCommand extends Subcommand {
                     node.path("last_backup_at"),
                     node.path("agent_version"));
         }
-        return nodes.isEmpty() ? "" : table + "\n";
+        return nodes.isEmpty() ? "" : (limit.rows().isEmpty() ? "" : table) + limit.remainder() + "\n";
     }
 
     static String renderProblems(JsonNode problems) {
