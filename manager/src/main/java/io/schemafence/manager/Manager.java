@@ -306,6 +306,7 @@ public final class Manager implements AutoCloseable {
                 MAX_POINT_RETRY_DELAY,
                 () -> backupDependencies.ownership().ownsRepository(catalog.getCachedState())
                                 && markExchange.hasCheckedMarks()
+                                && logController.isReadyForPoints(catalog.getCachedState())
                         ? points.takeDuePoint()
                         : OperationRunner.POLL_INTERVAL);
         backgroundTasks.startTask("log", MAX_POLL_RETRY_DELAY, logController::configureAgents);

@@ -67,6 +67,15 @@ public final class LogController {
         return ContinuousStatus.describeLogs(state, getNodeLogs(), monotonicClock.get());
     }
 
+    /** Returns false while a first recovery point would lack nodes that are about to start their logs. Any thread may call this. */
+    public boolean isReadyForPoints(CatalogState state) {
+        Duration time = monotonicClock.get();
+        return !state.pointSeries().isEmpty()
+                || (!clients.isEmpty()
+                        && clients.values().stream()
+                                .noneMatch(client -> client.getLog().isStarting(time)));
+    }
+
     /** Starts the calls that are due, and returns the delay after which to call this again. */
     public Duration configureAgents() throws InterruptedException {
         CatalogState state = catalog.getCachedState();

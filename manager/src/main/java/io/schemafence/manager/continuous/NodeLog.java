@@ -24,6 +24,8 @@ public record NodeLog(
     /** Several times the interval between two calls. */
     private static final Duration MIN_ANSWER_TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
     static NodeLog createUnanswered(String address, Duration time) {
         return new NodeLog(address, time, time, "", ConfigureLogResponse.getDefaultInstance(), null);
     }
@@ -37,6 +39,11 @@ public record NodeLog(
 
     boolean isStoring() {
         return error == null && !answer.getStatus().getLogId().isEmpty();
+    }
+
+    /** Returns whether the log can be expected soon: its agent has not failed, and was first asked a short while ago. */
+    boolean isStarting(Duration time) {
+        return error == null && !isStoring() && computeLag(time).compareTo(START_TIMEOUT) < 0;
     }
 
     Duration computeLag(Duration time) {
