@@ -58,6 +58,8 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Keeping bases on time](base-deadlines.md)
 - [A cut costs a step for each segment, not for each file](segment-totals.md)
 - [Recovery points](recovery-points.md)
+- [Snapshots in recovery points](snapshots-in-points.md)
+- [Which tables a backup, a point and the log have](resolved-selections.md)
 - [Controlling continuous backup](continuous-control.md)
 
 ### Uploads and their effect on clients

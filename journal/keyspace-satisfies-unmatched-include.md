@@ -4,5 +4,6 @@
 
 **Cause.** The backup has the keyspace's own definition, which `SourceSelection` counts as a match, so that a keyspace without tables can be restored.
 
-**Not fixed**, and not attempted. The keyspace could count only if the backup's schema has no table in it, but then its types and functions could not be restored alone.
-`RestorePlannerTest.keyspaceWhoseTablesTheBackupExcludedMatchesNoInclude` is expected to fail.
+**Fix.** The keyspace counts only if the backup's schema has no table in it. **Cost:** such a backup's types and functions cannot be restored alone by that glob.
+
+**Test.** `RestorePlannerTest.keyspaceWhoseTablesTheBackupExcludedMatchesNoInclude`.

@@ -46,6 +46,8 @@ then both stood by, for 42 s. After that points were 30 s apart, and 41 s when t
 
 ## What a point snapshots
 
+This is the rule of 0.3.0. [Its successor](snapshots-in-points.md) takes every table that fits a budget.
+
 The first plan was nothing: omit every table without a base. That loses the roles and grants, since `system_auth` is never
 logged, and any table created in the last seconds, which with a schema change every 3 s is nearly every point. Snapshotting
 every fallback would upload a whole node after a gap. So the plugin pins `system_auth` and the smallest tables that yield a

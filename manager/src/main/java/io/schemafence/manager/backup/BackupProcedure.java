@@ -1,7 +1,6 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.Sets;
-import io.schemafence.manager.continuous.LogPolicies;
 import io.schemafence.manager.coverage.LossCheck;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.agent.FinishAttemptRequest;
