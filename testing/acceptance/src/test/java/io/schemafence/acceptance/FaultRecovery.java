@@ -37,7 +37,12 @@ record FaultRecovery(
         startProcesses(nodes);
         startProcesses(services);
         if (hasNodeFault) {
-            cluster.awaitConnectivity();
+            // A cluster with authentication refuses the shared session.
+            if (cluster.hasSession()) {
+                cluster.awaitConnectivity();
+            } else {
+                cluster.awaitAllNodesLive();
+            }
             cluster.awaitSchemaAgreement();
         }
         cluster.removeRateLimit();

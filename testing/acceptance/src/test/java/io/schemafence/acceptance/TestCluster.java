@@ -79,6 +79,10 @@ public final class TestCluster extends LocalCluster {
         return session;
     }
 
+    synchronized boolean hasSession() {
+        return session != null;
+    }
+
     public ResultSet executeCql(String query, Object... values) {
         return getSession().execute(query, values);
     }
