@@ -2,6 +2,7 @@ package io.schemafence.agent;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.grpc.BindableService;
@@ -14,6 +15,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.schemafence.agent.attach.AttachSettings;
+import io.schemafence.agent.attach.JavaAgentOption;
 import io.schemafence.agent.attach.PluginAttacher;
 import io.schemafence.agent.backup.NodeBackupService;
 import io.schemafence.agent.backup.NodeCatalogMarkService;
@@ -37,8 +39,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,9 +91,24 @@ public final class Agent implements AutoCloseable {
                 nodeAddress,
                 settings.storagePort(),
                 pluginSocket,
-                getHomeDirectory().resolve("plugin")));
+                getPluginDirectory(),
+                settings.pluginSocket().isEmpty()));
         resources.register(attacher::close);
         return attacher;
+    }
+
+    /** Returns the socket if the node would start without the plugin, and otherwise an empty string. */
+    private static Supplier<String> watchJavaAgent(AgentSettings settings, Path pluginSocket) {
+        JavaAgentOption option = new JavaAgentOption(settings.cassandraConfig(), getPluginDirectory(), pluginSocket);
+        return Suppliers.memoizeWithExpiration(
+                () -> settings.pluginSocket().isPresent() || option.isInstalled()
+                        ? ""
+                        : pluginSocket.toAbsolutePath().toString(),
+                Duration.ofSeconds(2));
+    }
+
+    public static Path getPluginDirectory() {
+        return getHomeDirectory().resolve("plugin");
     }
 
     private static Path getHomeDirectory() {
@@ -112,7 +129,8 @@ public final class Agent implements AutoCloseable {
         ObjectStore logStore = Repository.openStore(settings.repository());
         resources.register(logStore::close);
         Path pluginSocket =
-                settings.pluginSocket().orElse(settings.stateDirectory().resolve("plugin.sock"));
+                settings.pluginSocket().orElse(settings.stateDirectory().resolve(AgentSettings.SOCKET_NAME));
+        Supplier<String> missingJavaAgent = watchJavaAgent(settings, pluginSocket);
         PluginClient plugin = new PluginClient(pluginSocket);
         NodeBackupService backupService = new NodeBackupService(
                 store,
@@ -123,11 +141,10 @@ public final class Agent implements AutoCloseable {
                 settings.minFreeBytes(),
                 settings.adaptiveRate(),
                 priority,
-                settings.pluginSocket().isPresent()
-                        ? Optional::empty
-                        : startAttacher(settings, pluginSocket)::getProblem,
+                startAttacher(settings, pluginSocket)::getProblem,
                 state -> state.setAgentCertificateExpiryMillis(
                                 tls.getCertificateExpiry().toEpochMilli())
+                        .setMissingJavaagentSocket(missingJavaAgent.get())
                         .setPeerPort(settings.broadcastPeerPort()));
         resources.register(backupService::close);
         PeerListener peerListener = resources.register(new PeerListener(service -> openPort(

@@ -16,7 +16,8 @@ import java.util.OptionalLong;
  * @param peerPort where the agent serves the other agents during a restore
  * @param broadcastPeerPort the port to which they connect, which differs from {@code peerPort} behind a port mapping
  * @param stateDirectory holds only caches, so it may be old or empty
- * @param pluginSocket the socket of a plugin that was loaded with {@code -javaagent}; empty to find the node and attach
+ * @param pluginSocket the socket of a plugin whose {@code -javaagent} option the operator maintains; empty for one in {@code stateDirectory}
+ * @param cassandraConfig the node's {@code cassandra.yaml}
  * @param minFreeBytes the free space on a data volume below which a backup fails; empty for 2% of the volume, at most 20 GiB
  * @param adaptiveRate whether client latency controls the upload rate; if not, only the operator's cap does
  * @param storagePort the node's {@code storage_port}, by which the agent finds the process to attach to
@@ -31,10 +32,12 @@ public record AgentSettings(
         RepositorySettings repository,
         Path stateDirectory,
         Optional<Path> pluginSocket,
+        Path cassandraConfig,
         OptionalLong minFreeBytes,
         boolean adaptiveRate,
         int storagePort,
         Optional<Path> cpuCgroup) {
+    public static final String SOCKET_NAME = "plugin.sock";
     public static final int DEFAULT_PORT = 8481;
 
     public static final int DEFAULT_STORAGE_PORT = 7000;

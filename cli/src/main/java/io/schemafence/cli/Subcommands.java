@@ -32,6 +32,7 @@ final class Subcommands {
         CLASS_NAMES.put("repository", "cli.control.RepositoryCommand");
         CLASS_NAMES.put("manager", "cli.service.ManagerCommand");
         CLASS_NAMES.put("agent", "cli.service.AgentCommand");
+        CLASS_NAMES.put("javaagent", "cli.service.JavaAgentCommand");
         CLASS_NAMES.put("init", "cli.setup.InitCommand");
         CLASS_NAMES.put("config", "cli.setup.ConfigCommand");
         CLASS_NAMES.put("certificate", "cli.setup.CertificateCommand");

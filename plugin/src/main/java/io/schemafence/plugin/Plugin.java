@@ -15,6 +15,7 @@ import io.schemafence.plugin.node.NodeSupport;
 import io.schemafence.plugin.node.OrphanedIndexFiles;
 import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
+import io.schemafence.plugin.replica.CrashMonitor;
 import io.schemafence.plugin.replica.PeerRoleReader;
 import io.schemafence.plugin.replica.ReplicaMonitor;
 import io.schemafence.plugin.restore.StagingHandlers;
@@ -23,7 +24,9 @@ import io.schemafence.plugin.seal.LogContinuity;
 import io.schemafence.plugin.snapshot.NodeStateReader;
 import io.schemafence.plugin.snapshot.SnapshotHandlers;
 import io.schemafence.plugin.snapshot.TruncationAnswers;
+import io.schemafence.plugin.startup.NodeStartup;
 import io.schemafence.plugin.transaction.TransactionFinisher;
+import io.schemafence.protocol.log.JournalHeader;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.PluginBuild;
@@ -36,6 +39,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
+import javax.management.JMException;
 
 /** The composition root of the plugin. It listens at once, and serves calls when Cassandra has started. */
 public final class Plugin implements AutoCloseable {
@@ -44,6 +48,7 @@ public final class Plugin implements AutoCloseable {
     private final String instanceId = UUID.randomUUID().toString();
     private final MethodTable methods = new MethodTable();
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final NodeStartup startup = new NodeStartup();
     private volatile boolean closed;
 
     private Plugin() {}
@@ -60,10 +65,22 @@ public final class Plugin implements AutoCloseable {
         plugin.refuseCalls(CallStatus.Code.UNAVAILABLE, "Cassandra is still starting");
         plugin.resources.push(PluginServer.start(
                 socketPath, plugin.methods, PluginThreads.createFactory("call"), PluginThreads::logFailure));
+        plugin.observeStartup();
         PluginThreads.createFactory("start")
                 .newThread(plugin::activateWhenNodeStarts)
                 .start();
         return plugin;
+    }
+
+    /** On the caller's thread, so that Cassandra's main method cannot overtake it. */
+    private void observeStartup() throws IOException {
+        try {
+            NodeSupport.checkVersion();
+            startup.registerListener();
+        } catch (PluginException | JMException e) {
+            // An unsupported version is reported with each refused call.
+            startup.close();
+        }
     }
 
     private void activateWhenNodeStarts() {
@@ -77,6 +94,8 @@ public final class Plugin implements AutoCloseable {
         } catch (Exception | LinkageError e) {
             refuseCalls(CallStatus.Code.FAILED_PRECONDITION, "The plugin could not start: " + e);
             PluginThreads.logFailure("The schemafence plugin could not start", e);
+        } finally {
+            startup.close();
         }
     }
 
@@ -97,6 +116,8 @@ public final class Plugin implements AutoCloseable {
         } catch (IOException e) {
             refuseCalls(CallStatus.Code.UNAVAILABLE, "The plugin cannot write to the data directory: " + e);
             return false;
+        } finally {
+            startup.close();
         }
         methods.setRefusal(MethodTable::createUnimplementedError);
         return true;
@@ -107,11 +128,20 @@ public final class Plugin implements AutoCloseable {
         SchemaConverter converter = new SchemaConverter();
         PlacementLog placements = PlacementLog.start();
         resources.push(placements);
-        ReplicaMonitor replica = ReplicaMonitor.start(path, placements::getLastChangeEpoch, fillRecords::listRecords);
+        ReplicaMonitor replica = ReplicaMonitor.start(
+                path, startup.findInventoryCheck(), placements::getLastChangeEpoch, fillRecords::listRecords);
         resources.push(replica);
         OrphanedIndexFiles indexFiles = OrphanedIndexFiles.start();
         resources.push(indexFiles);
-        LogContinuity log = LogContinuity.start(machineId, indexFiles);
+        LogContinuity log = LogContinuity.start(
+                path,
+                JournalHeader.newBuilder()
+                        .setMachineId(machineId)
+                        .setBootId(CrashMonitor.readBootId())
+                        .setObservationId(replica.getObservationId())
+                        .build(),
+                startup.findWatch(),
+                indexFiles);
         resources.push(log);
         log.register(methods);
         SnapshotHandlers snapshots =
@@ -157,6 +187,7 @@ public final class Plugin implements AutoCloseable {
     @Override
     public synchronized void close() throws Exception {
         closed = true;
+        startup.close();
         while (!resources.isEmpty()) {
             resources.pop().close();
         }

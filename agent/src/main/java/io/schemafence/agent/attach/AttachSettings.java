@@ -9,8 +9,10 @@ import java.nio.file.Path;
  * @param nodeAddress the node's {@code listen_address}
  * @param storagePort the node's {@code storage_port}
  * @param pluginDirectory the directory of the plugin's jars
+ * @param loadsMissingPlugin if false, only a plugin of another build is replaced
  */
-public record AttachSettings(String nodeAddress, int storagePort, Path socketPath, Path pluginDirectory) {
+public record AttachSettings(
+        String nodeAddress, int storagePort, Path socketPath, Path pluginDirectory, boolean loadsMissingPlugin) {
     public AttachSettings {
         if (nodeAddress.isBlank()) {
             throw new InvalidInputException("nodeAddress must not be blank");

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 final class NodeJvm {
     /** The remedy where the attach mechanism cannot work. */
     static final String JAVA_AGENT_REMEDY =
-            "load the plugin with -javaagent and set agent.plugin_socket, as docs/plugin.md describes";
+            "run `sudo schemafence javaagent` and restart the node, which then loads the plugin with -javaagent";
 
     private static final Duration LISTENER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LISTENER_POLL_INTERVAL = Duration.ofMillis(50);

@@ -66,7 +66,7 @@ public final class PluginAttacher implements AutoCloseable {
 
     private void checkPlugin() {
         try {
-            if (!isCurrentPluginLoaded()) {
+            if (findLoadedBuild().map(loaded -> !loaded.equals(buildId)).orElse(settings.loadsMissingPlugin())) {
                 attachPlugin();
             }
             problem = Optional.empty();
@@ -79,15 +79,14 @@ public final class PluginAttacher implements AutoCloseable {
         }
     }
 
-    private boolean isCurrentPluginLoaded() {
+    private Optional<String> findLoadedBuild() {
         try {
-            return new PluginClient(settings.socketPath())
+            return Optional.of(new PluginClient(settings.socketPath())
                     .call(PluginMethods.GET_INFO, Empty.getDefaultInstance(), CALL_TIMEOUT)
-                    .getBuildId()
-                    .equals(buildId);
+                    .getBuildId());
         } catch (PluginException e) {
             if (e.getCode() == CallStatus.Code.UNAVAILABLE) {
-                return false;
+                return Optional.empty();
             }
             // A paused node still has its plugin, and replacing that would release its pins.
             throw e;
@@ -115,7 +114,8 @@ public final class PluginAttacher implements AutoCloseable {
                     .formatted(processId, javaVersion, MIN_JAVA_VERSION));
         }
         if (sinceFailedLoad == null || sinceFailedLoad.elapsed().compareTo(LOAD_RETRY_DELAY) > 0) {
-            sinceFailedLoad = jvm.loadAgent(jar, socket + "\n" + directory) && isCurrentPluginLoaded()
+            sinceFailedLoad = jvm.loadAgent(jar, socket + "\n" + directory)
+                            && findLoadedBuild().equals(Optional.of(buildId))
                     ? null
                     : Stopwatch.createStarted();
         }

@@ -1,5 +1,6 @@
 package io.schemafence.agent.log;
 
+import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.schemafence.agent.source.SnapshotClient;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -67,13 +69,15 @@ final class LogFollower {
      * Neither the segments nor the spool are needed up to {@code releasedPosition}.
      *
      * @param skippedPositions of each table's last oversized update. Only cuts that precede its read need it, so it is not saved
+     * @param crashedPositions those whose records a crash of the node has taken. Only earlier cuts need them, so they are not saved
      */
     record Log(
             String id,
             RunQueue queue,
             LogTail tail,
             AtomicLong releasedPosition,
-            Map<TableId, Long> skippedPositions) {}
+            Map<TableId, Long> skippedPositions,
+            Set<Range<Long>> crashedPositions) {}
 
     LogFollower(
             LogContext context,
@@ -134,6 +138,9 @@ final class LogFollower {
                 cut.awaitPendingCountBelow(MAX_CUT_PENDING_RUN_COUNT);
             } while (!advanceToward(log, position));
             cut.awaitPosition(position);
+        }
+        if (log.crashedPositions().stream().anyMatch(range -> range.contains(position))) {
+            throw new IOException("Cassandra crashed before its log was read up to the cut");
         }
     }
 
@@ -302,6 +309,9 @@ final class LogFollower {
         if (known.filter(log -> log.id().equals(response.getLogId())).isEmpty()) {
             switchLog(response);
         }
+        if (response.getCrashEnd() > response.getStart()) {
+            known.ifPresent(log -> log.crashedPositions().add(Range.open(response.getStart(), response.getCrashEnd())));
+        }
         known.ifPresent(log -> response.getSkippedUpdatesList()
                 .forEach(update -> log.skippedPositions()
                         .merge(TableId.fromBytes(update.getTableId()), update.getPosition(), Math::max)));
@@ -347,6 +357,7 @@ final class LogFollower {
                 queue,
                 new LogTail(context, queue),
                 new AtomicLong(runs.getEnd()),
-                new ConcurrentHashMap<>());
+                new ConcurrentHashMap<>(),
+                ConcurrentHashMap.newKeySet());
     }
 }

@@ -45,6 +45,7 @@ final class FakeLogPlugin implements AutoCloseable {
     private long storedPosition;
     private long readPosition;
     private long maxReadPosition = Long.MAX_VALUE;
+    private long crashEnd;
     private long epoch = 1;
 
     record TableRecord(TableId tableId, LogRecord record) {}
@@ -99,6 +100,13 @@ final class FakeLogPlugin implements AutoCloseable {
         marks.tailMap(position, false).clear();
         end = position;
         maxReadPosition = position;
+    }
+
+    /** Continues the log after a crash, without the records that are not stored. */
+    synchronized void crashNode() {
+        records.tailMap(storedPosition, false).clear();
+        end += 1_000_000;
+        crashEnd = end;
     }
 
     synchronized LogCut cutLog() {
@@ -164,6 +172,7 @@ final class FakeLogPlugin implements AutoCloseable {
         return response.setLogId(logId)
                 .setRecords(buffer.wrapContent())
                 .setEnd(readPosition)
+                .setCrashEnd(crashEnd)
                 .setHasMore(readPosition < end)
                 .addAllMarks(marks.subMap(response.getStart(), false, readPosition, true)
                         .values())

@@ -159,6 +159,20 @@ class LogShipperTest {
     }
 
     @Test
+    void failsOnlyTheCutWhoseRecordsACrashHasTaken() throws Exception {
+        addRecord(0, 100);
+        LogCut earlierCut = fixture.plugin.cutLog();
+        fixture.plugin.crashNode();
+        addRecord(0, 100);
+
+        try (StoredLog.RunLease lease = fixture.shipper.leaseRuns().orElseThrow()) {
+            assertThatThrownBy(() -> lease.awaitRuns(earlierCut)).hasMessageContaining("crashed");
+        }
+        fixture.assertCutIsComplete();
+        assertThat(fixture.shipper.getStatus().getGapCount()).isZero();
+    }
+
+    @Test
     void readsABoundedPartOfTheLogAndReleasesNothingInAnOutageWithoutSpaceForASpool() throws Exception {
         fixture.shipper.writeCheckpoint();
         fixture.minFreeBytes = Long.MAX_VALUE;

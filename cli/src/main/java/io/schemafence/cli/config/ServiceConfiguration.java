@@ -1,6 +1,8 @@
 package io.schemafence.cli.config;
 
+import io.schemafence.agent.Agent;
 import io.schemafence.agent.AgentSettings;
+import io.schemafence.agent.attach.JavaAgentOption;
 import io.schemafence.manager.api.ApiSettings;
 import io.schemafence.manager.backup.BackupSettings;
 import io.schemafence.manager.cluster.AgentConnectionSettings;
@@ -55,6 +57,7 @@ public final class ServiceConfiguration {
                         values.find(ConfigKeys.STATE_DIRECTORY)
                                 .orElseGet(() -> getDefaultStateDirectory(address.orElse(ANY_ADDRESS), port)),
                         values.find(ConfigKeys.PLUGIN_SOCKET),
+                        getCassandraConfig(),
                         values.find(ConfigKeys.MIN_FREE_SPACE)
                                 .map(OptionalLong::of)
                                 .orElseGet(OptionalLong::empty),
@@ -63,6 +66,21 @@ public final class ServiceConfiguration {
                                 .or(() -> node.map(CassandraYaml::storagePort))
                                 .orElse(AgentSettings.DEFAULT_STORAGE_PORT),
                         cpuCgroup));
+    }
+
+    /** The command runs as root, outside the agent's unit, so it cannot use the agent's default state directory. */
+    public JavaAgentOption getJavaAgentOption(Optional<Path> socket) {
+        return new JavaAgentOption(
+                getCassandraConfig(),
+                Agent.getPluginDirectory(),
+                socket.or(() -> values.find(ConfigKeys.PLUGIN_SOCKET))
+                        .orElse(values.find(ConfigKeys.STATE_DIRECTORY)
+                                .orElse(Path.of("/var/lib/schemafence"))
+                                .resolve(AgentSettings.SOCKET_NAME)));
+    }
+
+    private Path getCassandraConfig() {
+        return values.find(ConfigKeys.CASSANDRA_CONFIG).orElse(Path.of("/etc/cassandra/cassandra.yaml"));
     }
 
     public ApiSettings getApiSettings() {

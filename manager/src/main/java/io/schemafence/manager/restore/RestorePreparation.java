@@ -289,7 +289,7 @@ final class RestorePreparation {
             throw new RestoreRefusedException(
                     "The agents or plugins of the nodes " + nodes.describeAddresses(incompatible)
                             + " do not have this manager's restore protocol version " + RestoreProtocol.VERSION
-                            + ". Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent");
+                            + ". Upgrade every manager and agent to one version, and restart each node whose agent cannot replace its plugin");
         }
     }
 

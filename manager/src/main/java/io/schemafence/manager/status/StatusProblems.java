@@ -178,7 +178,26 @@ final class StatusProblems {
                     "version_mismatch",
                     "Backups leave out these nodes or restores are refused, because their agents or plugins do not have this manager's protocol versions: "
                             + String.join(", ", addresses),
-                    "Upgrade every manager and agent to one version, and restart each node that loads the plugin with -javaagent");
+                    "Upgrade every manager and agent to one version, and restart each node whose agent cannot replace its plugin");
+        }
+    }
+
+    void checkJavaAgents(List<NodeState> states) {
+        List<NodeState> nodes = states.stream()
+                .filter(state -> !state.getMissingJavaagentSocket().isEmpty())
+                .toList();
+        if (!nodes.isEmpty()) {
+            addProblem(
+                    "javaagent_missing",
+                    "These nodes would start without the plugin, and then need a repair and new bases: "
+                            + String.join(
+                                    ", ",
+                                    nodes.stream()
+                                            .map(NodeState::getAddress)
+                                            .sorted()
+                                            .toList()),
+                    "On each, run `sudo schemafence javaagent --socket %s` with its agent's socket. No restart is needed"
+                            .formatted(nodes.get(0).getMissingJavaagentSocket()));
         }
     }
 

@@ -282,6 +282,7 @@ public final class StatusService {
             return Optional.empty();
         }
         problems.checkProtocolVersions(view.getStates());
+        problems.checkJavaAgents(view.getStates());
         problems.checkAudits(view.getStates());
         problems.checkReplicas(view.getStates());
 

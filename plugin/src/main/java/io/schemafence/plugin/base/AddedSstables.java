@@ -23,6 +23,15 @@ final class AddedSstables {
     /** What a base lacks. With {@code sstables}, it has {@code additionCount} more additions. */
     record Extension(List<SSTableReader> sstables, int additionCount) {}
 
+    /** What the agent's base is not known to have, after its {@code storedCount} additions. */
+    record Backlog(long storedCount, Extension extension) {}
+
+    synchronized Backlog findBacklog() {
+        return findExtension(queue.getStoredCount())
+                .map(extension -> new Backlog(queue.getStoredCount(), extension))
+                .orElseGet(() -> new Backlog(queue.getCount(), new Extension(List.of(), 0)));
+    }
+
     synchronized long getCount() {
         return queue.getCount();
     }

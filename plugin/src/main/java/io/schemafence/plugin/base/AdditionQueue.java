@@ -40,6 +40,10 @@ final class AdditionQueue<T> {
         return count;
     }
 
+    long getStoredCount() {
+        return storedCount;
+    }
+
     void retainAddition(T addition, long nowNanos) {
         retained.add(new Retained<>(addition, nowNanos));
         count++;

@@ -108,7 +108,7 @@ public final class BasePlanner implements AutoCloseable {
         KnownBases bases = registerBases(request);
         return log.getLogId()
                 .flatMap(logId -> planSurvey(request, bases, logId))
-                .map(BasePlanner::describeSurvey)
+                .map(this::describeSurvey)
                 .orElse(FallbackTables.getDefaultInstance());
     }
 
@@ -166,7 +166,7 @@ public final class BasePlanner implements AutoCloseable {
         return plan.cut().getLogId().equals(logId) && log.getLogId().equals(Optional.of(logId));
     }
 
-    private static FallbackTables describeSurvey(BasePlan plan) {
+    private FallbackTables describeSurvey(BasePlan plan) {
         FallbackTables.Builder result = FallbackTables.newBuilder()
                 .setEnd(plan.cut())
                 .setExaminedTableCount(
@@ -183,7 +183,7 @@ public final class BasePlanner implements AutoCloseable {
             }
             Duration age = Duration.ofNanos(
                     plan.cut().getMonotonicNanos() - reused.base().getPinnedAtNanos());
-            if (BaseRules.isExpiring(reused.table(), age)) {
+            if (BaseRules.isExpiring(reused.table(), reused.base(), age, log.findCrashNanos())) {
                 result.addExpiringTableIds(SchemaConverter.convertId(reused.table().id));
             }
         }

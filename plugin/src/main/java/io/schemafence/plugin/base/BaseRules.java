@@ -3,9 +3,11 @@ package io.schemafence.plugin.base;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.schemafence.plugin.memtable.EncodingDefects;
+import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.log.FallbackCause;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.memtable.Memtable;
@@ -34,7 +36,7 @@ public final class BaseRules {
     private static final Duration RENEWAL_MARGIN = Duration.ofMinutes(30);
 
     /** These leave the result of every read unchanged. */
-    public static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
+    static final Set<OperationType> NEUTRAL_OPERATIONS = Set.of(
             OperationType.COMPACTION,
             OperationType.MAJOR_COMPACTION,
             OperationType.TOMBSTONE_COMPACTION,
@@ -79,8 +81,13 @@ public final class BaseRules {
      * Returns whether a renewal must start, so that it ends before the node can purge what was written after a base of age
      * {@code baseAge}. Such a purge makes the base invalid.
      */
-    static boolean isExpiring(TableMetadata table, Duration baseAge) {
-        return baseAge.compareTo(computeRenewalAge(table)) > 0;
+    static boolean isExpiring(TableMetadata table, TableBase base, Duration baseAge, OptionalLong crashNanos) {
+        return baseAge.compareTo(computeRenewalAge(table, base, crashNanos)) > 0;
+    }
+
+    /** {@code crashNanos} is that of {@code MutationLog.findCrashNanos}. */
+    static Duration computeRenewalAge(TableMetadata table, TableBase base, OptionalLong crashNanos) {
+        return CrashedBases.limitRenewalAge(computeRenewalAge(table), table.params.gcGraceSeconds, base, crashNanos);
     }
 
     /** Returns the age above which a base {@link #isExpiring}. */

@@ -7,11 +7,17 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 
 /** A period in which no event has invalidated the bases of one table. Thread-safe. */
 final class Generation {
     private final long randomValue;
     private final AddedSstables additions = new AddedSstables();
+
+    /** A base of an earlier plugin instance may lack this many of its additions, since this one's first addition has them again. */
+    private volatile long rejoinedCount;
+
     private volatile boolean mayHaveUnloggedStream;
     private volatile boolean hasViews;
     private volatile boolean hasViewStream;
@@ -34,22 +40,48 @@ final class Generation {
     }
 
     static Generation resumeGeneration(SealedTable sealed) {
-        Generation generation = new Generation(sealed.getGeneration(), false);
+        if (!sealed.hasGeneration()) {
+            return createFirst();
+        }
+        Generation resumed = new Generation(sealed.getGeneration(), false);
+        resumed.rejoinedCount = sealed.getUnstoredAdditionCount();
         if (sealed.hasCleanupMillis()) {
             long ageMillis = Math.max(0, System.currentTimeMillis() - sealed.getCleanupMillis());
-            generation.cleanupNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
-            generation.cleanupMillis = sealed.getCleanupMillis();
+            resumed.cleanupNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            resumed.cleanupMillis = sealed.getCleanupMillis();
         }
-        return generation;
+        return resumed;
     }
 
-    /** Returns empty if the generation can have no base yet. Only the bases that have every addition stay valid. */
-    Optional<SealedTable.Builder> sealGeneration() {
-        SealedTable.Builder sealed = SealedTable.newBuilder().setGeneration(randomValue + additions.getCount());
+    /** The result has no generation if that can have no base yet. */
+    SealedTable.Builder sealGeneration(Function<SSTableReader, String> getName) {
+        SealedTable.Builder sealed = SealedTable.newBuilder();
         if (hasCleanup()) {
             sealed.setCleanupMillis(cleanupMillis);
         }
-        return mayHaveUnloggedStream ? Optional.empty() : Optional.of(sealed);
+        if (!mayHaveUnloggedStream) {
+            AddedSstables.Backlog backlog = additions.findBacklog();
+            sealed.setGeneration(randomValue
+                            + backlog.storedCount()
+                            + backlog.extension().additionCount())
+                    .setUnstoredAdditionCount(
+                            backlog.extension().additionCount() + (backlog.storedCount() == 0 ? rejoinedCount : 0))
+                    .addAllUnstoredSstables(
+                            backlog.extension().sstables().stream().map(getName).toList());
+        }
+        return sealed;
+    }
+
+    /**
+     * Returns how many of this generation's additions a base has, which the caller must check against their count.
+     *
+     * @param offset the base's generation minus {@link #computeValue}
+     * @param isOwnBase whether this plugin instance has described the base. After a rollback, another one has counted other additions
+     */
+    Optional<Long> countAdditions(long offset, boolean isOwnBase) {
+        return isOwnBase
+                ? Optional.of(offset)
+                : Optional.of(0L).filter(none -> offset <= 0 && offset >= -rejoinedCount);
     }
 
     Generation createNext() {

@@ -47,7 +47,6 @@ final class PurgedTombstones {
     private WriteHistory writes = new WriteHistory();
     private long lastPurgeNanos;
     private long maxPurgedTimestamp = NO_PURGE;
-    private long minAddedTimestamp = Long.MAX_VALUE;
     private boolean mayHideSstable;
 
     /** The caller must have subscribed to {@code tracker}. */
@@ -60,7 +59,7 @@ final class PurgedTombstones {
     }
 
     /** Assumes that each row of the table has just arrived. */
-    void recordUnknownWrites(Tracker tracker) {
+    private void recordUnknownWrites(Tracker tracker) {
         long nowMillis = System.currentTimeMillis();
         tracker.getView()
                 .select(SSTableSet.CANONICAL)
@@ -71,7 +70,9 @@ final class PurgedTombstones {
     void resumeState(SealedTable sealed) {
         writes = new WriteHistory();
         sealed.getMinWriteTimestampsMap().forEach(writes::addWrites);
-        recordEarlierPurge(sealed.getMaxPurgedTimestamp());
+        if (sealed.hasGeneration()) {
+            recordPurge(sealed.getMaxPurgedTimestamp(), Long.MAX_VALUE);
+        }
     }
 
     SealedTable.Builder sealState(SealedTable.Builder sealed) {
@@ -104,7 +105,6 @@ final class PurgedTombstones {
     /** Takes an SSTable of a memtable that was created at {@code startSeconds}, or with 0 any other. */
     void recordAddition(Tracker tracker, SSTableReader sstable, long startSeconds) {
         mayHideSstable |= mayHide(maxPurgedTimestamp, sstable.getMinTimestamp());
-        minAddedTimestamp = Math.min(minAddedTimestamp, sstable.getMinTimestamp());
         writes.addWrites(System.currentTimeMillis(), sstable.getMinTimestamp());
         recordConcurrentWrite(tracker, sstable.getMinTimestamp());
         recordAddedTombstones(tracker, sstable, startSeconds);
@@ -157,7 +157,7 @@ final class PurgedTombstones {
         expirations.advanceGcBefore(FBUtilities.nowInSeconds());
     }
 
-    void recordCompaction(Tracker tracker, SSTableReader input) {
+    private void recordCompaction(Tracker tracker, SSTableReader input) {
         recordPurge(
                 computeMaxPurgedTimestamp(tracker, input),
                 minConcurrentTimestamps.getOrDefault(input.descriptor, Long.MAX_VALUE));
@@ -184,11 +184,6 @@ final class PurgedTombstones {
                         history.getMaxPurgeableTimestamp(),
                         expirations.getMaxPurgeableTimestamp())
                 : NO_PURGE;
-    }
-
-    /** Takes a purge that preceded this object. */
-    void recordEarlierPurge(long maxTimestamp) {
-        recordPurge(maxTimestamp, minAddedTimestamp);
     }
 
     /** Returns empty if the node has purged nothing since {@code startNanos}, a value of {@link System#nanoTime}. */

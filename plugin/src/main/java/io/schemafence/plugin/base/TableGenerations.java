@@ -21,10 +21,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
@@ -53,13 +53,13 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     private final Map<Tracker, PurgedTombstones> purges =
             new MapMaker().weakKeys().makeMap();
 
-    private final NotifiedSstables notifiedSstables = new NotifiedSstables();
     private final IncomingStreams streams =
             new IncomingStreams((operation, tableIds) -> runListener(() -> recordStream(operation, tableIds)));
     private final RangeGains rangeGains = new RangeGains();
     private final MutationLog log;
     private final AdditionPins additionPins;
     private final OnlineReplay replay;
+    private GenerationListener listener = GenerationListener.NONE;
     private boolean closed;
 
     TableGenerations(MutationLog log, OrphanedIndexFiles indexFiles) {
@@ -190,7 +190,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
                         requireNonNull(purges.get(tracker)),
                         base.getPinnedAtNanos(),
                         base.getPinnedAtNanos()
-                                + BaseRules.computeRenewalAge(table).toNanos()));
+                                + BaseRules.computeRenewalAge(table, base, log.findCrashNanos())
+                                        .toNanos()));
     }
 
     /**
@@ -228,31 +229,27 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
             tracker.subscribe(this);
         }
         purges.put(tracker, new PurgedTombstones(tracker));
-        notifiedSstables.addSstables(tracker.getView().select(SSTableSet.CANONICAL));
+        listener.addTable(tracker);
     }
 
-    /** Returns whether the generation of its table has handled the event that made {@code sstable} live. */
-    public boolean reflectsSstable(SSTableReader sstable) {
-        return notifiedSstables.containsSstable(sstable);
+    /** Must precede the first table. */
+    public synchronized void setListener(GenerationListener listener) {
+        this.listener = listener;
     }
 
-    /** The running compactions count as finished, since they can end before the next plugin listens. */
-    public synchronized Optional<SealedTable.Builder> sealGeneration(Tracker tracker) {
-        PurgedTombstones tombstones = purges.get(tracker);
-        if (tombstones == null) {
-            return Optional.empty();
-        }
-        tracker.getCompacting().forEach(input -> tombstones.recordCompaction(tracker, input));
+    /** Describes an observed table's generation and history of writes. */
+    public synchronized SealedTable.Builder sealGeneration(Tracker tracker, Function<SSTableReader, String> getName) {
         endGenerationIfWriteIsHidden(tracker);
         endGenerationAfterUnloggedStream(tracker);
-        return Optional.ofNullable(findGeneration(tracker))
-                .flatMap(Generation::sealGeneration)
-                .map(tombstones::sealState);
+        return requireNonNull(purges.get(tracker))
+                .sealState(requireNonNull(generations.get(tracker)).sealGeneration(getName));
     }
 
     /** The caller must then account for the time since the seal, or call {@link #invalidateBases}. */
     public synchronized void resumeGeneration(Tracker tracker, SealedTable sealed) {
-        observeTable(tracker);
+        if (!generations.containsKey(tracker)) {
+            observeTable(tracker);
+        }
         Optional.ofNullable(generations.put(tracker, Generation.resumeGeneration(sealed)))
                 .ifPresent(Generation::end);
         updatePurges(tracker, tombstones -> tombstones.resumeState(sealed));
@@ -261,20 +258,17 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         }
     }
 
-    /** Adds {@code flushed} to the table's bases, because the log may lack their rows. */
-    public void addMissedFlush(Tracker tracker, List<SSTableReader> flushed) {
-        endGenerationIfCounterIsDeleted(tracker, flushed);
-        updatePurges(tracker, tombstones -> flushed.forEach(sstable -> tombstones.recordAddition(tracker, sstable, 0)));
+    /** Takes SSTables whose addition no plugin has seen. Their rows count as new writes of clients. */
+    public void recordMissedSstables(Tracker tracker, List<SSTableReader> missed) {
+        endGenerationIfCounterIsDeleted(tracker, missed);
+        updatePurges(tracker, tombstones -> missed.forEach(sstable -> tombstones.recordAddition(tracker, sstable, 0)));
+    }
+
+    /** Adds {@code sstables} to the table's bases, because those and the log may lack their rows. */
+    public void joinSstables(Tracker tracker, List<SSTableReader> sstables) {
         Optional.ofNullable(findGeneration(tracker))
-                .ifPresent(generation -> additionPins.pinAddition(generation.getAdditions(), tracker, flushed));
-    }
-
-    public void recordMissedPurge(Tracker tracker, long maxTimestamp) {
-        updatePurges(tracker, tombstones -> tombstones.recordEarlierPurge(maxTimestamp));
-    }
-
-    public void recordUnknownWrites(Tracker tracker) {
-        updatePurges(tracker, tombstones -> tombstones.recordUnknownWrites(tracker));
+                .filter(generation -> !sstables.isEmpty())
+                .ifPresent(generation -> additionPins.pinAddition(generation.getAdditions(), tracker, sstables));
     }
 
     /** Returns what the current generation has purged during the life of a base that had {@code baseAge} at {@code nanos}. */
@@ -328,7 +322,11 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
             runListener(() -> recordNotification(notification, tracker));
             runListener(() -> additionPins.handleNotification(notification, tracker));
         }
-        runListener(() -> notifiedSstables.handleNotification(notification));
+        runListener(() -> forwardNotification(notification, (Tracker) sender));
+    }
+
+    private synchronized void forwardNotification(INotification notification, Tracker tracker) {
+        listener.handleNotification(notification, tracker);
     }
 
     private void recordNotification(INotification notification, Tracker tracker) {
@@ -418,12 +416,13 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
             return successor.apply(generation);
         });
         updatePurges(tracker, tombstones -> tombstones.clearPurges(tracker));
+        listener.endGeneration(tracker);
     }
 
     /** An exception would fail Cassandra's operation, so it invalidates every base instead. */
-    private void runListener(Runnable listener) {
+    private void runListener(Runnable step) {
         try {
-            listener.run();
+            step.run();
         } catch (RuntimeException | LinkageError | AssertionError e) {
             removeGenerations();
             PluginThreads.logFailure("Cannot follow a change of a table, so every base is invalid", e);
@@ -435,6 +434,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         generations.values().forEach(Generation::end);
         generations.clear();
         purges.clear();
+        listener.removeTables();
     }
 
     @Override

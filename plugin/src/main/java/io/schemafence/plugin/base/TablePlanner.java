@@ -84,7 +84,11 @@ final class TablePlanner {
         long initialValue = generation.get().computeValue(cut.getLogId());
         Optional<TableBase> knownBase = offeredBase.filter(
                 base -> !position.isSameLog() || position.pluginInstances().contains(base.getPluginInstance()));
-        Optional<Long> baseCount = knownBase.map(base -> base.getGeneration() - initialValue);
+        Optional<Long> baseCount = knownBase.flatMap(base -> generation
+                .get()
+                .countAdditions(
+                        base.getGeneration() - initialValue,
+                        base.getPluginInstance() == position.pluginInstances().get(0)));
         if (releasesAdditions) {
             additions.recordStoredBase(baseCount);
         }
@@ -101,8 +105,9 @@ final class TablePlanner {
                 .setPluginInstance(position.pluginInstances().get(0))
                 .build();
         Optional<AddedSstables.Extension> extension = baseCount.flatMap(additions::findExtension);
-        Optional<FallbackCause> invalidity =
-                findInvalidity(knownBase, newBase, extension.isPresent()).or(() -> anticipatePurgeCheck(purge));
+        Optional<FallbackCause> invalidity = findInvalidity(knownBase, newBase, extension.isPresent())
+                .or(() -> knownBase.flatMap(base -> findCrashExpiry(table, base)))
+                .or(() -> anticipatePurgeCheck(purge));
         if (invalidity.isPresent()) {
             return addFallback(
                     table, invalidity.get(), Optional.of(new NewBase(additions, newBase, table.isCounter())));
@@ -110,7 +115,7 @@ final class TablePlanner {
         BasePlan.ReusedTable reused = new BasePlan.ReusedTable(
                 keyspace,
                 table,
-                extendBase(knownBase.orElseThrow(), extension.orElseThrow()),
+                extendBase(knownBase.orElseThrow(), initialValue + baseCount.orElseThrow(), extension.orElseThrow()),
                 extension.orElseThrow().sstables(),
                 purge);
         Optional<ReuseEvidence> evidence = isUnchanged(reused, additions)
@@ -148,7 +153,7 @@ final class TablePlanner {
                 && reused.purge().isEmpty()
                 && additions.listPinnedSstables().isEmpty()
                 && !table.params.compression.isDictionaryCompressionEnabled()
-                && !BaseRules.isExpiring(table, computeAge(reused.base()))
+                && !BaseRules.isExpiring(table, reused.base(), computeAge(reused.base()), log.findCrashNanos())
                 && SchemaConverter.findFillingRestoreId(table).isEmpty()
                 && entries.hasCurrentHeader(table, reused.base());
     }
@@ -157,12 +162,12 @@ final class TablePlanner {
         return Duration.ofNanos(cut.getMonotonicNanos() - base.getPinnedAtNanos());
     }
 
-    private TableBase extendBase(TableBase base, AddedSstables.Extension extension) {
+    private TableBase extendBase(TableBase base, long generation, AddedSstables.Extension extension) {
         return extension.additionCount() == 0
                 ? base
                 : base.toBuilder()
                         .setPluginInstance(position.pluginInstances().get(0))
-                        .setGeneration(base.getGeneration() + extension.additionCount())
+                        .setGeneration(generation + extension.additionCount())
                         .setAddedSstableCount(base.getAddedSstableCount()
                                 + extension.sstables().size())
                         .build();
@@ -184,6 +189,12 @@ final class TablePlanner {
             return Optional.of(FallbackCause.FALLBACK_CAUSE_GENERATION_CHANGED);
         }
         return Optional.empty();
+    }
+
+    private Optional<FallbackCause> findCrashExpiry(TableMetadata table, TableBase base) {
+        return Optional.of(FallbackCause.FALLBACK_CAUSE_GC_GRACE)
+                .filter(cause -> CrashedBases.isExpired(
+                        table.params.gcGraceSeconds, base, computeAge(base), log.findCrashNanos()));
     }
 
     private static long readDictionaryId(TableMetadata table) {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -34,16 +35,21 @@ public final class CommitLogArchive implements MutationLog {
     private final LinkDirectory directory = new LinkDirectory();
     private final Consumer<ByteString> baseInvalidator;
     private final UnusedUpdates.Probe probe;
+    private final Consumer<SealedLog> positionRecorder;
     private volatile @Nullable RetainedLog currentLog;
     private volatile long minimumFreeBytes;
     private String lastEndCause = "Cassandra or its plugin was restarted";
     private boolean isClosed;
     private boolean areGenerationsSealed;
 
-    /** {@code baseInvalidator} gets the ID of each table of which a read skips an update, before the agent gets the response. */
-    public CommitLogArchive(Consumer<ByteString> baseInvalidator, UnusedUpdates.Probe probe) {
+    /**
+     * @param baseInvalidator gets the ID of each table of which a read skips an update, before the agent gets the response
+     * @param positionRecorder then gets the log's description, without segments
+     */
+    public CommitLogArchive(Consumer<ByteString> baseInvalidator, Consumer<SealedLog> positionRecorder, UnusedUpdates.Probe probe) {
         this.probe = probe;
         this.baseInvalidator = baseInvalidator;
+        this.positionRecorder = positionRecorder;
     }
 
     /** Must precede the sealing of the generations, which would miss a later invalidation. */
@@ -56,12 +62,19 @@ public final class CommitLogArchive implements MutationLog {
         return directory.getPath();
     }
 
-    /** Continues an earlier plugin instance's log. The result must be notified of each epoch since the seal. */
+    /** Continues an earlier plugin instance's log. The result must be notified of each epoch since a seal. */
     public synchronized ChangeListener resumeLog(SealedLog sealed) throws IOException {
         minimumFreeBytes = sealed.getMinimumFreeBytes();
         RetainedLog log = RetainedLog.resume(sealed, directory.getPath());
         startMaintenance(log);
+        recordPosition();
         return log;
+    }
+
+    private void recordPosition() {
+        findLog()
+                .ifPresent(log -> log.runStep(() -> positionRecorder.accept(
+                        log.describeLog().setMinimumFreeBytes(minimumFreeBytes).build())));
     }
 
     /** Describes the current log up to its end. */
@@ -122,6 +135,11 @@ public final class CommitLogArchive implements MutationLog {
     }
 
     @Override
+    public OptionalLong findCrashNanos() {
+        return findLog().map(RetainedLog::findCrashNanos).orElse(OptionalLong.empty());
+    }
+
+    @Override
     public boolean isSelected(TableMetadata table) {
         return findLog().filter(log -> log.isSelected(table)).isPresent();
     }
@@ -161,13 +179,15 @@ public final class CommitLogArchive implements MutationLog {
         minimumFreeBytes = request.hasMinimumFreeBytes()
                 ? request.getMinimumFreeBytes()
                 : directory.computeDefaultMinimumFreeBytes();
-        return continueLog(request, selections, buffer)
+        ReadLogResponse response = continueLog(request, selections, buffer)
                 .orElseGet(() -> {
                     stopLog("The agent did not continue the node's log");
                     return startLog(request.getSelectionsList(), buffer)
                             .setGapCause(request.getLogId().isEmpty() ? "" : lastEndCause);
                 })
                 .build();
+        recordPosition();
+        return response;
     }
 
     private Optional<ReadLogResponse.Builder> continueLog(

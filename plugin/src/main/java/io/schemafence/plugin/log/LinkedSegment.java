@@ -74,6 +74,11 @@ final class LinkedSegment {
                 .build();
     }
 
+    /** Returns Cassandra's ID. */
+    long getId() {
+        return id;
+    }
+
     Path getLink() {
         return link;
     }

@@ -3,6 +3,7 @@ package io.schemafence.plugin.log;
 import io.schemafence.protocol.format.LogCut;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.cassandra.schema.TableMetadata;
 
 /** The part of the commit log that the plugin retains for the agent. Thread-safe. No method blocks a client's write. */
@@ -12,6 +13,9 @@ public interface MutationLog {
 
     /** Returns the values of {@code TableBase.plugin_instance} in the current log's history, from this instance's back. */
     List<Long> listPluginInstances();
+
+    /** Returns when the current log went on after its last crash, by the clock of {@code LogCut.monotonic_nanos}. */
+    OptionalLong findCrashNanos();
 
     /**
      * Returns whether a selection of the current log matches {@code table}. The answer is constant for one log. The log

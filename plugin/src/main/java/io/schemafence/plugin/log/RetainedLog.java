@@ -7,12 +7,14 @@ import io.schemafence.protocol.format.LogMark;
 import io.schemafence.protocol.log.LogSelection;
 import io.schemafence.protocol.log.ReadLogResponse;
 import io.schemafence.protocol.log.SealedLog;
+import io.schemafence.protocol.log.SegmentOffset;
 import io.schemafence.protocol.plugin.ReusableBuffer;
 import io.schemafence.protocol.selection.TableSelection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +42,9 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     /** A base that is older than this many restarts is invalid. */
     private static final int MAX_INSTANCE_COUNT = 100;
 
+    /** More than a log can have beyond the last read, so the positions after a crash follow those of every cut before it. */
+    private static final long CRASH_SEGMENT_COUNT = 1 << 15;
+
     private final DroppedTables droppedTables = new DroppedTables();
     private final AtomicReference<@Nullable String> endCause = new AtomicReference<>();
     private final String id;
@@ -55,14 +60,23 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     /** The end of the resumed seal. A rollback of the disk would bring back its generations, so no update up to it is skipped. */
     private final long sealedPosition;
 
+    /** See {@code SealedLog.crash_end}. */
+    private final long crashEnd;
+
+    private final OptionalLong crashNanos;
+
+    /** No response has ended after this position. */
+    private volatile long readEnd;
+
     private volatile long storedPosition;
 
     /** An agent that has read further has followed another continuation of the seal, so the disk was rolled back. */
     private volatile long maxReadPosition = Long.MAX_VALUE;
 
-    /** A {@code state} without segments describes a new log. */
+    /** A {@code state} without plugin instances describes a new log, and otherwise one without segments a crashed one. */
     private RetainedLog(SealedLog state, Path directory) throws IOException {
-        boolean isNew = state.getSegmentsCount() == 0;
+        boolean isNew = state.getPluginInstancesCount() == 0;
+        boolean hasCrashed = !isNew && state.getSegmentsCount() == 0;
         id = state.getLogId();
         sealedPosition = state.getMaxReadPosition();
         pluginInstances = Stream.concat(
@@ -72,7 +86,17 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         selections = parseSelections(state.getSelectionsList());
         clock = isNew ? LogClock.PROCESS_CLOCK : LogClock.resumeClock(state);
         links = new SegmentLinks(directory, this::linkNewSegments);
-        positions = isNew ? links.startLinks() : links.resumeLinks(state);
+        crashEnd = hasCrashed
+                ? Math.addExact(
+                        Math.max(state.getMaxReadPosition(), state.getCrashEnd()) >>> Integer.SIZE << Integer.SIZE,
+                        CRASH_SEGMENT_COUNT << Integer.SIZE)
+                : state.getCrashEnd();
+        OptionalLong earlierCrash =
+                state.hasCrashNanos() ? OptionalLong.of(state.getCrashNanos()) : OptionalLong.empty();
+        crashNanos = hasCrashed ? OptionalLong.of(clock.readNanos()) : earlierCrash;
+        readEnd = state.getMaxReadPosition();
+        positions =
+                isNew ? links.startLinks() : links.resumeLinks(state, Math.max(state.getStoredPosition(), crashEnd));
         marks = new LogMarks(positions, clock, state.getMarksList());
         droppedTables.resumeDrops(state.getDropsList());
         unusedUpdates = new UnusedUpdates(positions::readEnd, System::nanoTime);
@@ -102,7 +126,7 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         return log;
     }
 
-    /** Continues a log. It can lack the writes that Cassandra has flushed since the seal. */
+    /** Continues a log. It can lack the writes that Cassandra has flushed since the seal, and after a crash lacks all unstored ones. */
     static RetainedLog resume(SealedLog sealed, Path directory) throws IOException {
         if (sealed.getMessagingVersion() != MessagingService.current_version) {
             throw new IOException("The messaging version has changed from %d to %d"
@@ -122,18 +146,31 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         List<LogMark> unstoredMarks = marks.listMarks(storedPosition, Long.MAX_VALUE);
         long end = positions.readEnd();
         links.linkNewSegments();
+        return describeLog()
+                .setMaxReadPosition(Math.min(maxReadPosition, end))
+                .addAllSegments(links.sealSegmentsFrom(positions.getSegmentId(Math.max(storedPosition, crashEnd))))
+                .addAllMarks(unstoredMarks)
+                .addAllDrops(droppedTables.sealDrops());
+    }
+
+    /** Describes what a plugin needs to continue the log after a crash. */
+    SealedLog.Builder describeLog() throws IOException {
+        long storedEnd = Math.max(storedPosition, crashEnd);
         SealedLog.Builder sealed = SealedLog.newBuilder()
                 .setLogId(id)
                 .setMessagingVersion(MessagingService.current_version)
                 .addAllPluginInstances(pluginInstances)
                 .setStoredPosition(storedPosition)
-                .setMaxReadPosition(Math.min(maxReadPosition, end))
+                .setStoredEnd(SegmentOffset.newBuilder()
+                        .setSegmentId(links.getSegment(positions.getSegmentId(storedEnd))
+                                .getId())
+                        .setOffset(positions.getOffset(storedEnd)))
+                .setMaxReadPosition(readEnd)
+                .setCrashEnd(crashEnd)
                 .setTimeMillis(System.currentTimeMillis())
                 .setMonotonicNanos(clock.readNanos())
-                .setProcessStartMillis(TransactionFinisher.getProcessStartMillis())
-                .addAllSegments(links.sealSegmentsFrom(positions.getSegmentId(storedPosition)))
-                .addAllMarks(unstoredMarks)
-                .addAllDrops(droppedTables.sealDrops());
+                .setProcessStartMillis(TransactionFinisher.getProcessStartMillis());
+        crashNanos.ifPresent(sealed::setCrashNanos);
         selections.forEach(selection -> sealed.addSelectionsBuilder()
                 .addAllIncludes(selection.includes())
                 .addAllExcludes(selection.excludes()));
@@ -151,6 +188,10 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
         return pluginInstances;
     }
 
+    OptionalLong findCrashNanos() {
+        return crashNanos;
+    }
+
     String getId() {
         return id;
     }
@@ -162,6 +203,10 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
     /** Returns the position after which everything is retained. */
     long getStoredPosition() {
         return storedPosition;
+    }
+
+    private long getReadEnd() {
+        return readEnd;
     }
 
     /** Returns empty until the log has ended. */
@@ -235,10 +280,12 @@ final class RetainedLog implements ChangeListener, AutoCloseable {
             buffer.clearContent();
             RecordBatch batch = new RecordBatch(
                     buffer, maySkipUpdates ? sealedPosition : Long.MAX_VALUE, unusedUpdates.startRead(probe));
-            long end = hasSupportedEncoding() ? reader.readRecords(after, logEnd, batch) : logEnd;
+            long end = hasSupportedEncoding() ? reader.readRecords(Math.max(after, crashEnd), logEnd, batch) : logEnd;
+            readEnd = Math.max(getReadEnd(), end);
             response.setLogId(id)
                     .setStart(after)
                     .setEnd(end)
+                    .setCrashEnd(crashEnd)
                     .setHasMore(end < logEnd)
                     .setCommitLogEncrypted(
                             DatabaseDescriptor.getEncryptionContext().isEnabled())

@@ -55,11 +55,15 @@ final class SegmentLinks implements AutoCloseable {
     /**
      * Starts with the segments of {@code sealed}, followed by the later ones that Cassandra still has. It has flushed all
      * writes of the others before this method returns.
+     *
+     * @param firstPosition a position in the first of those segments
      */
-    synchronized LogPositions resumeLinks(SealedLog sealed) throws IOException {
+    synchronized LogPositions resumeLinks(SealedLog sealed, long firstPosition) throws IOException {
         NavigableMap<Long, CommitLogSegment> active =
                 new TreeMap<>(Maps.uniqueIndex(listActiveSegments(), segment -> segment.id));
-        long lastSealedId = Iterables.getLast(sealed.getSegmentsList()).getId();
+        long lastSealedId = sealed.getSegmentsCount() == 0
+                ? sealed.getStoredEnd().getSegmentId()
+                : Iterables.getLast(sealed.getSegmentsList()).getId();
         if (sealed.getProcessStartMillis() != TransactionFinisher.getProcessStartMillis()
                 && active.firstKey() <= lastSealedId) {
             throw new IOException("Commit log segment %d does not follow the sealed segment %d"
@@ -79,7 +83,7 @@ final class SegmentLinks implements AutoCloseable {
         for (int index = 0; index < linked.size(); index++) {
             segments.put(firstId + index, linked.get(index));
         }
-        return new LogPositions(firstId - new LogPositions(0).getSegmentId(sealed.getStoredPosition()));
+        return new LogPositions(firstId - new LogPositions(0).getSegmentId(firstPosition));
     }
 
     private void deleteOtherFiles(List<LinkedSegment> retained) throws IOException {

@@ -39,8 +39,12 @@ public final class NodeSupport {
      * touches no Cassandra class, because their static initializers must run in Cassandra's own order.
      */
     public static boolean hasStarted() {
-        return isGossipThreadRunning()
-                && !NodeId.UNREGISTERED.equals(ClusterMetadata.current().myNodeId());
+        return isGossipThreadRunning() && isRegistered();
+    }
+
+    /** The node must have loaded its cluster metadata. */
+    public static boolean isRegistered() {
+        return !NodeId.UNREGISTERED.equals(ClusterMetadata.current().myNodeId());
     }
 
     public static void checkPartitioner() {

@@ -8,6 +8,7 @@ import io.schemafence.protocol.plugin.CrashLedgerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.cassandra.config.Config;
@@ -21,55 +22,90 @@ import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.utils.FBUtilities;
 
 /**
- * Records the node's drain, and opens a gap in every table if an earlier process ended without such a record. That holds
- * in each {@code commitlog_sync} mode, since nothing shows whether a replay was complete. Thread-safe.
+ * Records the node's drain, and opens a gap in every table if an earlier process ended without such a record, or if Cassandra
+ * has run without the plugin. That holds in each {@code commitlog_sync} mode, since nothing shows whether a replay was complete.
+ * Thread-safe.
  */
-final class CrashMonitor implements AutoCloseable {
+public final class CrashMonitor implements AutoCloseable {
+    private static final String FILE_NAME = "crashes";
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
-    private final DrainHook drainHook = new DrainHook(this::recordDrain);
-    private final long baseSegmentId = readBaseSegmentId();
-    private final String bootId = readBootId();
-    private final Path file;
+    /** A process's IDs start at its start time in milliseconds, so those of the next one are further ahead than this. */
+    private static final int RESERVED_SEGMENT_COUNT = 1000;
 
-    private CrashMonitor(Path file) {
+    private final DrainHook drainHook = new DrainHook(this::recordDrain);
+    private final Path file;
+    private CrashLedgerFile record;
+
+    private CrashMonitor(Path file, CrashLedgerFile record) {
         this.file = file;
+        this.record = record;
     }
 
-    /** A corrupt file counts as a crash. The gaps are durable before the file that shows the crash is replaced. */
     static CrashMonitor open(Path directory, GapLedger ledger) throws IOException {
-        CrashMonitor monitor = new CrashMonitor(directory.resolve("crashes"));
-        Optional<CrashLedgerFile> record = LedgerFiles.readMessage(monitor.file, CrashLedgerFile.parser());
-        if (record.isEmpty() || hasUnrecordedStop(record.get(), monitor.baseSegmentId, streamFlushedSegmentIds())) {
-            // No inventory lists the SSTables of a process without the plugin, so repaired ones may be lost too.
-            boolean lacksRepairedData = record.isEmpty() || !record.get().getRunning();
-            boolean lostUnsyncedWrites = record.isPresent() && mayHaveLostUnsyncedWrites(record.get(), monitor.bootId);
-            if (lostUnsyncedWrites) {
-                // A sole replica has no gap, so only its loss ID can show this.
-                ledger.renewLossId();
-            }
-            // Cassandra flushes each metadata log entry, so the node knows every table that it has written to.
-            ledger.recordCrash(
-                    ClusterMetadata.current(),
-                    lostUnsyncedWrites ? DataGap.Cause.UNSYNCED_WRITES_LOST : DataGap.Cause.CRASHED,
-                    lacksRepairedData);
-        }
-        monitor.writeRecord(CrashLedgerFile.newBuilder().setRunning(true));
+        CrashMonitor monitor = new CrashMonitor(directory.resolve(FILE_NAME), recordProcess(directory, ledger, false));
         monitor.drainHook.registerHook();
         return monitor;
     }
 
     /**
-     * Returns whether the process of {@code saved} ended without a drain, or a process without the plugin ran after it.
+     * Checks the record of the previous process, and replaces it once its gaps are durable. A corrupt file counts as a crash.
+     *
+     * @param isStarting whether the node has neither replayed nor compacted yet
+     */
+    static CrashLedgerFile recordProcess(Path directory, GapLedger ledger, boolean isStarting) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        Optional<CrashLedgerFile> content = LedgerFiles.readMessage(file, CrashLedgerFile.parser());
+        CrashLedgerFile saved = content.orElse(CrashLedgerFile.getDefaultInstance());
+        long baseSegmentId = readBaseSegmentId();
+        String bootId = readBootId();
+        boolean isUnobserved = content.isEmpty()
+                || hasUnobservedPeriod(
+                        saved,
+                        baseSegmentId,
+                        isStarting && Files.exists(directory.resolve(SstableInventory.FILE_NAME)),
+                        streamFlushedSegmentIds());
+        if (isUnobserved || (saved.getRunning() && saved.getBaseSegmentId() != baseSegmentId)) {
+            boolean lostUnsyncedWrites = mayHaveLostUnsyncedWrites(saved, bootId);
+            if (lostUnsyncedWrites) {
+                // A sole replica has no gap, so only its loss ID can show this.
+                ledger.renewLossId();
+            }
+            // Cassandra flushes each metadata log entry, so the node knows every table that it has written to. No
+            // inventory
+            // lists the SSTables of an unobserved period, so repaired ones may be lost too.
+            ledger.recordCrash(
+                    ClusterMetadata.current(),
+                    lostUnsyncedWrites ? DataGap.Cause.UNSYNCED_WRITES_LOST : DataGap.Cause.CRASHED,
+                    isUnobserved);
+        }
+        boolean isMapped = DatabaseDescriptor.getCommitLogWriteDiskAccessMode() == Config.DiskAccessMode.mmap;
+        CrashLedgerFile current = CrashLedgerFile.newBuilder()
+                .setRunning(true)
+                .setBaseSegmentId(baseSegmentId)
+                .setMaxSegmentId(readSegmentId() + RESERVED_SEGMENT_COUNT)
+                .setPeriodicSync(DatabaseDescriptor.getCommitLogSync() == Config.CommitLogSync.periodic)
+                .setPageCacheBootId(isMapped ? bootId : "")
+                .setObservationId(isUnobserved ? new SecureRandom().nextLong() : saved.getObservationId())
+                .build();
+        LedgerFiles.writeMessage(file, current);
+        return current;
+    }
+
+    /**
+     * Returns whether Cassandra has run without the plugin since the process of {@code saved}. Without a record, that excludes
+     * the current process, at whose start schemafence was not installed.
      *
      * @param baseSegmentId the lower bound of the current process's commit log segment IDs
+     * @param isObserved whether the plugin can compare its inventory with the files as the current process found them
      * @param flushedSegmentIds includes a segment ID of each process that has served writes
      */
-    static boolean hasUnrecordedStop(CrashLedgerFile saved, long baseSegmentId, LongStream flushedSegmentIds) {
+    static boolean hasUnobservedPeriod(
+            CrashLedgerFile saved, long baseSegmentId, boolean isObserved, LongStream flushedSegmentIds) {
         return saved.getBaseSegmentId() != baseSegmentId
-                && (saved.getRunning()
-                        || saved.getDrainedSegmentId() > baseSegmentId
-                        || flushedSegmentIds.anyMatch(id -> id > saved.getDrainedSegmentId() && id < baseSegmentId));
+                && ((!isObserved && (saved.getBaseSegmentId() != 0))
+                        || saved.getMaxSegmentId() > baseSegmentId
+                        || flushedSegmentIds.anyMatch(id -> id > saved.getMaxSegmentId() && id < baseSegmentId));
     }
 
     /** Returns whether the end of the process of {@code saved} discarded the acknowledged writes that it had not synced. */
@@ -80,7 +116,7 @@ final class CrashMonitor implements AutoCloseable {
     }
 
     /** Returns an empty string if the kernel publishes none. */
-    private static String readBootId() {
+    public static String readBootId() {
         try {
             return Files.readString(BOOT_ID_FILE).strip();
         } catch (IOException e) {
@@ -106,23 +142,32 @@ final class CrashMonitor implements AutoCloseable {
         }
     }
 
-    private void recordDrain() {
+    private static long readSegmentId() {
+        return CommitLog.instance.getCurrentPosition().segmentId;
+    }
+
+    synchronized long getObservationId() {
+        return record.getObservationId();
+    }
+
+    /** Keeps {@code max_segment_id} ahead of the commit log. Must be called about once a second. */
+    synchronized void reserveSegmentIds() throws IOException {
+        if (record.getRunning() && record.getMaxSegmentId() - readSegmentId() < RESERVED_SEGMENT_COUNT / 2) {
+            writeRecord(record.toBuilder().setMaxSegmentId(readSegmentId() + RESERVED_SEGMENT_COUNT));
+        }
+    }
+
+    private synchronized void recordDrain() {
         try {
-            writeRecord(CrashLedgerFile.newBuilder()
-                    .setDrainedSegmentId(CommitLog.instance.getCurrentPosition().segmentId));
+            writeRecord(record.toBuilder().setRunning(false).setMaxSegmentId(readSegmentId()));
         } catch (IOException e) {
             PluginThreads.logFailure("Cannot write " + file + ", so the next start will assume a crash", e);
         }
     }
 
-    private synchronized void writeRecord(CrashLedgerFile.Builder record) throws IOException {
-        boolean isMapped = DatabaseDescriptor.getCommitLogWriteDiskAccessMode() == Config.DiskAccessMode.mmap;
-        LedgerFiles.writeMessage(
-                file,
-                record.setBaseSegmentId(baseSegmentId)
-                        .setPeriodicSync(DatabaseDescriptor.getCommitLogSync() == Config.CommitLogSync.periodic)
-                        .setPageCacheBootId(isMapped ? bootId : "")
-                        .build());
+    private synchronized void writeRecord(CrashLedgerFile.Builder next) throws IOException {
+        LedgerFiles.writeMessage(file, next.build());
+        record = next.build();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.schemafence.plugin.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.plugin.metadata.SchemaBarrier;
+import io.schemafence.plugin.node.PollingThread;
 import io.schemafence.plugin.schema.MetadataLogReader;
 import io.schemafence.protocol.fill.FillRecord;
 import io.schemafence.protocol.format.DataGap;
@@ -41,7 +42,6 @@ public final class ReplicaMonitor implements AutoCloseable {
     private final PollingThread gapThread = new PollingThread("gap-monitor", this::updateGaps);
     private final LongSupplier lastPlacementEpoch;
     private final Supplier<List<FillRecord>> fillRecords;
-    private final Path inventoryFile;
     private final DiskHistory history;
     private final GapLedger ledger;
     private final CrashMonitor crashes;
@@ -55,7 +55,6 @@ public final class ReplicaMonitor implements AutoCloseable {
     /** {@code report} includes at least this many of the ledger's losses. */
     private volatile int reportedLossCount;
 
-    private volatile boolean inventoryChecked;
     private volatile long lastCheckNanos = System.nanoTime();
 
     // Only gapThread writes these.
@@ -75,10 +74,9 @@ public final class ReplicaMonitor implements AutoCloseable {
         this.history = history;
         this.ledger = ledger;
         this.crashes = crashes;
-        inventoryFile = directory.resolve("sstable-inventory");
         witness = new DiskWitness(history, ledger);
         scrubs = new ScrubMonitor(ledger);
-        inventory = new SstableInventory(inventoryFile, scrubs);
+        inventory = new SstableInventory(directory, crashes.getObservationId(), scrubs);
         unreadableDirectories = new UnreadableDirectories(ledger);
         evidence = new CatchUpEvidence(ledger);
         log = ledger.getLog();
@@ -88,10 +86,14 @@ public final class ReplicaMonitor implements AutoCloseable {
     /**
      * Starts to watch the node, with the files in {@code directory}.
      *
+     * @param startupCheck empty if the plugin was attached to a running node
      * @param lastPlacementEpoch the newest epoch at which the replicas of a keyspace may have changed
      */
     public static ReplicaMonitor start(
-            Path directory, LongSupplier lastPlacementEpoch, Supplier<List<FillRecord>> fillRecords) {
+            Path directory,
+            Optional<InventoryCheck> startupCheck,
+            LongSupplier lastPlacementEpoch,
+            Supplier<List<FillRecord>> fillRecords) {
         try {
             GapLedger ledger = GapLedger.open(directory);
             ReplicaMonitor monitor = new ReplicaMonitor(
@@ -101,6 +103,12 @@ public final class ReplicaMonitor implements AutoCloseable {
                     CrashMonitor.open(directory, ledger),
                     lastPlacementEpoch,
                     fillRecords);
+            // The losses are durable before the inventory that shows them is replaced.
+            monitor.inventory.watchTables(ClusterMetadata.current());
+            if (startupCheck.isPresent()) {
+                startupCheck.get().finishCheck(ledger);
+            }
+            monitor.inventory.refreshInventory(ClusterMetadata.current());
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;
@@ -142,16 +150,15 @@ public final class ReplicaMonitor implements AutoCloseable {
         return history.getMarksWithCurrentRun();
     }
 
-    /** The losses are durable before the inventory that shows them is replaced. */
+    /** See {@code CrashLedgerFile.observation_id}. */
+    public long getObservationId() {
+        return crashes.getObservationId();
+    }
+
     private void watchDisk() throws IOException {
         ClusterMetadata metadata = ClusterMetadata.current();
         witness.witnessPeers(metadata, describeSource());
-        if (!inventoryChecked) {
-            Map<TableId, TableGap> losses = InventoryCheck.findLosses(inventoryFile, metadata);
-            ledger.markTables(metadata, table -> losses.containsKey(table.id));
-            ledger.recordLosses(losses);
-            inventoryChecked = true;
-        }
+        crashes.reserveSegmentIds();
         unreadableDirectories.recordLosses();
         witness.checkOwnDisk(metadata);
         inventory.refreshInventory(metadata);
@@ -241,8 +248,7 @@ public final class ReplicaMonitor implements AutoCloseable {
     }
 
     private boolean isDiskChecked() {
-        return inventoryChecked
-                && witness.isConfirmed()
+        return witness.isConfirmed()
                 && diskThread.isHealthy(DISK_MONITOR_TIMEOUT)
                 && !unreadableDirectories.hasUnrecordedLoss();
     }

@@ -28,9 +28,7 @@ final class ScrubMonitor {
     /** Runs on Cassandra's compaction thread, and never throws. The ledger keeps a gap that it cannot save yet. */
     void checkChange(ColumnFamilyStore store, SSTableListChangedNotification change) {
         try {
-            if (change.compactionType == OperationType.SCRUB
-                    && (hasDecreased(change, SstableInventory::countPartitions)
-                            || hasDecreased(change, SSTableReader::getTotalRows))) {
+            if (hasDiscardedRows(change)) {
                 lossCount.incrementAndGet();
                 LoggerFactory.getLogger(ScrubMonitor.class)
                         .warn("schemafence reports files_lost: a scrub has discarded rows of {}", change.removed);
@@ -43,6 +41,15 @@ final class ScrubMonitor {
         } catch (IOException | RuntimeException | LinkageError e) {
             PluginThreads.logFailure("Cannot record the scrub of table " + store.name, e);
         }
+    }
+
+    /** The histogram's sizes are estimates, but its count is exact. */
+    static boolean hasDiscardedRows(SSTableListChangedNotification change) {
+        return change.compactionType == OperationType.SCRUB
+                && (hasDecreased(
+                                change,
+                                sstable -> sstable.getEstimatedPartitionSize().count())
+                        || hasDecreased(change, SSTableReader::getTotalRows));
     }
 
     private static boolean hasDecreased(SSTableListChangedNotification change, ToLongFunction<SSTableReader> count) {

@@ -1,58 +1,115 @@
 package io.schemafence.plugin.seal;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
 import io.schemafence.plugin.base.TableGenerations;
 import io.schemafence.plugin.node.TableStores;
-import io.schemafence.plugin.transaction.TransactionFinisher;
 import io.schemafence.protocol.log.SealedSstable;
 import io.schemafence.protocol.log.SealedTable;
-import java.io.IOException;
-import java.time.Duration;
+import io.schemafence.protocol.log.SegmentOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.SystemKeyspace;
-import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.lifecycle.Tracker;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.tcm.ClusterMetadata;
 import org.apache.cassandra.tcm.listeners.ChangeListener;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives tables their sealed generations, and then replaces each one unless the evidence shows that only flushes, compactions
- * and harmless schema changes have happened since the seal. No cut may run until the SSTables and the epochs are checked.
+ * Gives tables their recorded history of writes and their generations, and has each live SSTable that the stored base and log
+ * may lack join the base. No cut may run until the tables and the epochs are checked.
  */
 final class TableResumption implements ChangeListener {
-    /** A compaction changes the live SSTables in two steps, and writes its history after both. */
-    private static final int MAX_ATTEMPT_COUNT = 3;
-
-    private static final Duration RETRY_DELAY = Duration.ofMillis(400);
-
     private final TableGenerations generations;
     private final Set<ColumnFamilyStore> resumedTables = new HashSet<>();
-    private final Set<Descriptor> joinedDescriptors = new HashSet<>();
-    private final Map<ColumnFamilyStore, SealedTable> uncheckedTables = new HashMap<>();
 
-    private record Observation(SealedTable table, SstableBalance balance, long timeMillis) {}
+    @FunctionalInterface
+    interface Rule {
+        /** Returns why the table needs a new base. */
+        Optional<String> checkTable(ColumnFamilyStore store, SealedTable recorded, ResumptionRules.LiveTable live);
+    }
 
-    /** {@code generations} observes every event after this call. */
-    TableResumption(TableGenerations generations, List<SealedTable> sealedTables) {
+    TableResumption(TableGenerations generations) {
         this.generations = generations;
-        for (SealedTable sealed : sealedTables) {
-            ColumnFamilyStore store = TableStores.findStore(ClusterMetadata.current(), sealed.getTableId())
-                    .orElse(null);
-            if (store != null) {
-                generations.resumeGeneration(store.getTracker(), sealed);
-                resumedTables.add(store);
-                uncheckedTables.put(store, sealed);
-            }
+    }
+
+    /** Resumes only the history of writes, by which other nodes keep their bases. */
+    void resumeWriteHistories(List<SealedTable> tables) {
+        resumeTables(
+                tables.stream()
+                        .map(table -> table.toBuilder().clearGeneration().build())
+                        .toList(),
+                (store, recorded, live) -> Optional.empty(),
+                end -> false);
+    }
+
+    /** {@code isUnlogged} tells whether the log may lack a write of an SSTable whose commit log intervals end there. */
+    void resumeTables(List<SealedTable> tables, Rule rule, Predicate<SegmentOffset> isUnlogged) {
+        for (SealedTable recorded : tables) {
+            TableStores.findStore(ClusterMetadata.current(), recorded.getTableId())
+                    .ifPresent(store -> resumeTable(store, recorded, rule, isUnlogged));
         }
+    }
+
+    /** Listens before it reads the table, so that each change is in one or the other. */
+    private void resumeTable(
+            ColumnFamilyStore store, SealedTable recorded, Rule rule, Predicate<SegmentOffset> isUnlogged) {
+        Tracker tracker = store.getTracker();
+        Set<String> unstoredNames = Set.copyOf(recorded.getUnstoredSstablesList());
+        boolean canJoinUnstored = recorded.getSstablesList().stream()
+                .map(SealedSstable::getName)
+                .collect(Collectors.toSet())
+                .containsAll(unstoredNames);
+        generations.resumeGeneration(
+                tracker,
+                canJoinUnstored
+                        ? recorded
+                        : recorded.toBuilder().clearUnstoredAdditionCount().build());
+        Map<SealedSstable, SSTableReader> live = new HashMap<>();
+        store.getSSTables(SSTableSet.CANONICAL)
+                .forEach(sstable -> live.put(SstableDescriptions.describeSstable(sstable), sstable));
+        Set<SealedSstable> known = Set.copyOf(recorded.getSstablesList());
+        List<SSTableReader> unknown = new ArrayList<>();
+        List<SSTableReader> joining = new ArrayList<>();
+        live.forEach((description, sstable) -> {
+            if (!known.contains(description)) {
+                unknown.add(sstable);
+                joining.add(sstable);
+            } else if ((canJoinUnstored && unstoredNames.contains(description.getName()))
+                    || isUnlogged.test(SstableDescriptions.getCommitLogEnd(sstable))) {
+                joining.add(sstable);
+            }
+        });
+        generations.recordMissedSstables(tracker, unknown);
+        if (!recorded.hasGeneration()) {
+            return;
+        }
+        resumedTables.add(store);
+        TableJournal.findEligibleDefinition(ClusterMetadata.current(), tracker)
+                .map(table -> rule.checkTable(store, recorded, describeTable(store, table, live.keySet())))
+                .orElse(Optional.of("it cannot have one"))
+                .ifPresentOrElse(
+                        reason -> rejectTable(store, reason), () -> generations.joinSstables(tracker, joining));
+    }
+
+    private static ResumptionRules.LiveTable describeTable(
+            ColumnFamilyStore store, TableMetadata table, Set<SealedSstable> sstables) {
+        return new ResumptionRules.LiveTable(
+                sstables,
+                SystemKeyspace.getTruncatedAt(table.id),
+                table.epoch.getEpoch(),
+                table.params.gcGraceSeconds,
+                SstableDescriptions.convertPosition(store.getCurrentMemtable().getApproximateCommitLogLowerBound()),
+                table.isCounter());
     }
 
     /** Takes an epoch that the node applied after the seal. */
@@ -65,75 +122,9 @@ final class TableResumption implements ChangeListener {
                 .forEach(store -> rejectTable(store, "it was dropped and created again"));
     }
 
-    void checkTables() throws IOException, InterruptedException {
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !uncheckedTables.isEmpty(); attempt++) {
-            Map<ColumnFamilyStore, Observation> observations = new HashMap<>();
-            for (Map.Entry<ColumnFamilyStore, SealedTable> table : uncheckedTables.entrySet()) {
-                LiveSstables.tryRead(table.getKey())
-                        .ifPresent(live -> observations.put(
-                                table.getKey(), joinFlushedSstables(table.getKey(), table.getValue(), live)));
-            }
-            checkObservations(observations);
-            if (!uncheckedTables.isEmpty()) {
-                // With the same SSTables, because later ones can include the compaction of a flush.
-                Thread.sleep(RETRY_DELAY.toMillis());
-                checkObservations(Maps.filterKeys(observations, Set.copyOf(uncheckedTables.keySet())::contains));
-            }
-        }
-        List.copyOf(uncheckedTables.keySet())
-                .forEach(store -> rejectTable(store, "flushes and compactions do not explain its SSTables"));
-    }
-
-    /** Pins the flushed SSTables at once, before a compaction deletes them. */
-    private Observation joinFlushedSstables(ColumnFamilyStore store, SealedTable sealed, LiveSstables live) {
-        SstableBalance balance = SstableBalance.compareSstables(
-                sealed, List.copyOf(live.readers().keySet()));
-        List<SSTableReader> flushed = new ArrayList<>();
-        for (SealedSstable sstable : balance.flushed()) {
-            SSTableReader reader = requireNonNull(live.readers().get(sstable));
-            if (joinedDescriptors.add(reader.descriptor)) {
-                flushed.add(reader);
-            }
-        }
-        if (!flushed.isEmpty()) {
-            generations.addMissedFlush(store.getTracker(), flushed);
-        }
-        return new Observation(sealed, balance, live.timeMillis());
-    }
-
-    private void checkObservations(Map<ColumnFamilyStore, Observation> observations) {
-        observations.values().stream()
-                .mapToLong(observation -> observation.table().getTimeMillis())
-                .min()
-                .ifPresent(startMillis -> {
-                    CompactionHistory history = CompactionHistory.readSince(startMillis);
-                    observations.forEach((store, observation) -> checkTable(store, observation, history));
-                });
-    }
-
-    private void checkTable(ColumnFamilyStore store, Observation observation, CompactionHistory history) {
-        SealedTable sealed = observation.table();
-        List<CompactionHistory.Compaction> compactions =
-                history.listCompactions(store.metadata(), sealed.getTimeMillis(), observation.timeMillis());
-        // A truncation pauses the strategy from before its notification until it has saved its record.
-        boolean mayBeTruncating = !store.getCompactionStrategyManager().isActive();
-        if (SystemKeyspace.getTruncatedAt(store.metadata.id) != sealed.getTruncatedAtMillis()) {
-            rejectTable(store, "it was truncated");
-        } else if (!mayBeTruncating
-                && observation.balance().isExplainedBy(compactions, TransactionFinisher.getProcessStartMillis())) {
-            uncheckedTables.remove(store);
-            observation.balance().removed().stream()
-                    .filter(SealedSstable::hasMaxTombstoneTimestamp)
-                    .forEach(sstable ->
-                            generations.recordMissedPurge(store.getTracker(), sstable.getMaxTombstoneTimestamp()));
-        }
-    }
-
     private void rejectTable(ColumnFamilyStore store, String reason) {
-        uncheckedTables.remove(store);
-        generations.recordUnknownWrites(store.getTracker());
+        resumedTables.remove(store);
         generations.invalidateBases(store.getTracker());
-        LoggerFactory.getLogger(TableResumption.class)
-                .info("Table {} needs a new base for the time without the plugin: {}", store.metadata(), reason);
+        LoggerFactory.getLogger(TableResumption.class).info("Table {} needs a new base: {}", store.metadata(), reason);
     }
 }

@@ -7,18 +7,29 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CrashMonitorTest {
-    private static final CrashLedgerFile RUNNING =
-            CrashLedgerFile.newBuilder().setBaseSegmentId(100).setRunning(true).build();
+    private static final CrashLedgerFile RUNNING = CrashLedgerFile.newBuilder()
+            .setBaseSegmentId(100)
+            .setMaxSegmentId(200)
+            .setRunning(true)
+            .build();
     private static final CrashLedgerFile DRAINED = CrashLedgerFile.newBuilder()
             .setBaseSegmentId(100)
-            .setDrainedSegmentId(105)
+            .setMaxSegmentId(105)
             .build();
 
     @Test
-    void onlyARecordedDrainExplainsARestart() {
-        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 300, LongStream.of(1, 101, 105, 301)))
+    void restartIsObservedOnlyIfThePluginIsLoadedAtItsStart() {
+        assertThat(CrashMonitor.hasUnobservedPeriod(DRAINED, 300, true, LongStream.of(1, 101, 105, 301)))
                 .isFalse();
-        assertThat(CrashMonitor.hasUnrecordedStop(RUNNING, 300, LongStream.of(301)))
+        assertThat(CrashMonitor.hasUnobservedPeriod(RUNNING, 300, true, LongStream.of(150, 301)))
+                .isFalse();
+        assertThat(CrashMonitor.hasUnobservedPeriod(DRAINED, 300, false, LongStream.of(105, 301)))
+                .isTrue();
+    }
+
+    @Test
+    void processBetweenTheCrashAndThisStartIsUnobserved() {
+        assertThat(CrashMonitor.hasUnobservedPeriod(RUNNING, 300, true, LongStream.of(150, 250, 301)))
                 .isTrue();
     }
 
@@ -40,19 +51,19 @@ class CrashMonitorTest {
 
     @Test
     void replacedPluginIsNoStop() {
-        assertThat(CrashMonitor.hasUnrecordedStop(RUNNING, 100, LongStream.of(1, 101)))
+        assertThat(CrashMonitor.hasUnobservedPeriod(RUNNING, 100, false, LongStream.of(1, 101)))
                 .isFalse();
     }
 
     @Test
-    void processBetweenTheDrainAndThisStartIsAnUnrecordedStop() {
-        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 300, LongStream.of(105, 201, 301)))
+    void processBetweenTheDrainAndThisStartIsUnobserved() {
+        assertThat(CrashMonitor.hasUnobservedPeriod(DRAINED, 300, true, LongStream.of(105, 201, 301)))
                 .isTrue();
     }
 
     @Test
     void segmentIdsThatWentBackwardsCannotExcludeAnotherProcess() {
-        assertThat(CrashMonitor.hasUnrecordedStop(DRAINED, 50, LongStream.of(51, 105)))
+        assertThat(CrashMonitor.hasUnobservedPeriod(DRAINED, 50, true, LongStream.of(51, 105)))
                 .isTrue();
     }
 
@@ -60,9 +71,9 @@ class CrashMonitorTest {
     void nodeWithoutARecordCountsOnlyInItsFirstProcess() {
         CrashLedgerFile absent = CrashLedgerFile.getDefaultInstance();
 
-        assertThat(CrashMonitor.hasUnrecordedStop(absent, 300, LongStream.of(301)))
+        assertThat(CrashMonitor.hasUnobservedPeriod(absent, 300, false, LongStream.of(301)))
                 .isFalse();
-        assertThat(CrashMonitor.hasUnrecordedStop(absent, 300, LongStream.of(101, 301)))
+        assertThat(CrashMonitor.hasUnobservedPeriod(absent, 300, false, LongStream.of(101, 301)))
                 .isTrue();
     }
 }

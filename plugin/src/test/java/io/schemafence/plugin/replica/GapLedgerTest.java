@@ -181,6 +181,6 @@ class GapLedgerTest {
                 .writeDelimitedTo(bytes);
         Path file = Files.write(directory.resolve("inventory"), Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1));
 
-        assertThat(InventoryCheck.readInventories(file)).containsOnlyKeys(TABLE);
+        assertThat(InventoryCheck.readInventories(file, 0)).containsOnlyKeys(TABLE);
     }
 }

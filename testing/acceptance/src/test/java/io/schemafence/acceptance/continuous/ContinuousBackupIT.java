@@ -328,10 +328,11 @@ class ContinuousBackupIT {
     }
 
     @Test
-    void killedNodeGetsNewBases() {
+    void nodeWhoseMachineHasCrashedGetsNewBases() throws IOException {
         TableBase oldBase = findBase(takeBackup(cluster)).orElseThrow();
         changeRows();
         cluster.getNode(1).kill();
+        TableJournals.changeBootId(cluster.getNode(1));
         cluster.getNode(1).start();
         cluster.awaitConnectivity();
         assertRestoresTable(cluster, takeBackup(cluster), ORDERS);

@@ -11,7 +11,6 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.Polling;
@@ -36,8 +35,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Each row has one replica, so no other node hides a loss. Node 1 loads the plugin with {@code -javaagent}, and node 2 runs
- * without one until its agent attaches it. Renewals are paused, so a new base appears as a backup's fallback.
+ * Each row has one replica, so no other node hides a loss. As in an installation, node 2 gets its first plugin from its agent,
+ * and the later ones by {@code -javaagent}. Renewals are paused, so a new base appears as a backup's fallback.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ContinuousRestartIT {
@@ -65,6 +64,7 @@ class ContinuousRestartIT {
                         .putYaml("commitlog_sync", "batch")));
         attachedNode = cluster.getNode(2);
         attachingAgent = cluster.getAgent(2);
+        attachingAgent.runCli("javaagent");
         createKeyspace("shop");
         createTable("shop.first", UUID.randomUUID());
         takeBackup(cluster);
@@ -108,8 +108,12 @@ class ContinuousRestartIT {
             startNode(attachedNode);
             awaitWrites();
             attachedNode.compactTables("shop", "compacted");
-            // This deletes segments that no plugin has linked.
+            // This deletes the segments that the agent has not read.
             cluster.executeDdl("DROP TABLE shop.recycling");
+            awaitWrites();
+            startAttachingAgent();
+            TableJournals.awaitStoredLog(cluster, 2, "shop.busy");
+            attachingAgent.stop();
             awaitWrites();
             // The next start replays those writes.
             attachedNode.kill();
@@ -138,20 +142,19 @@ class ContinuousRestartIT {
     }
 
     @Test
-    void eachUnexplainedChangeWithoutThePluginCostsOnlyItsTableANewBase() throws IOException {
+    void eachChangeAroundARestartCostsAtMostItsTableANewBase() throws IOException {
         UUID recreatedId = UUID.randomUUID();
         createKeyspace("toggled");
         List<String> changedTables = List.of(
-                "shop.file_added",
                 "shop.file_removed",
-                "shop.imported",
                 "shop.undeleted",
                 "shop.truncated",
                 "shop.scrubbed",
                 "shop.column_added_again",
                 "toggled.items");
         changedTables.forEach(table -> createTable(table, UUID.randomUUID()));
-        createTable("shop.source", UUID.randomUUID());
+        List.of("shop.source", "shop.file_added", "shop.imported")
+                .forEach(table -> createTable(table, UUID.randomUUID()));
         insertRows("shop.source", 2 * BATCH_ROW_COUNT);
         // It has no SSTable, so only the metadata log reveals the drop.
         cluster.executeDdl(formatCreation("shop.recreated", recreatedId));
@@ -204,7 +207,6 @@ class ContinuousRestartIT {
 
     @Test
     @Order(Integer.MAX_VALUE)
-    @ExpectedFailure("rows after the replay")
     void rowsOfAnInterruptedReplayWithoutThePluginAreRestored() throws IOException {
         UUID tableId = UUID.randomUUID();
         createTable("shop.replayed", tableId);
@@ -214,6 +216,7 @@ class ContinuousRestartIT {
         createTable("shop.replayed", tableId);
         takeBackup(cluster);
         attachingAgent.stop();
+        attachingAgent.runCli("javaagent", "--remove");
         attachedNode.stop();
         startNode(attachedNode);
 
@@ -223,7 +226,10 @@ class ContinuousRestartIT {
         Polling.waitUntil(
                 "the table has replayed rows",
                 () -> ContinuousBackups.readRows(cluster, "shop.replayed").size() > BATCH_ROW_COUNT);
-        startAttachingAgent();
+        attachingAgent.start();
+        Polling.waitUntil(
+                "the log has a gap",
+                () -> readLogStatus(cluster, attachingAgent).getLastGapCause().contains("without the plugin"));
 
         assertThat(ContinuousBackups.restoreRows(cluster, takeBackup(cluster), "shop.replayed"))
                 .as("rows after the replay")
@@ -274,6 +280,13 @@ class ContinuousRestartIT {
     private static void startNode(CassandraNode node) {
         node.start();
         cluster.awaitConnectivity();
+        // Until then, a compaction would cost its table the base.
+        Polling.waitUntil(
+                "the plugin has resumed or is absent",
+                () -> Boolean.FALSE.equals(node.getJmx()
+                        .getAttribute(
+                                "org.apache.cassandra.db:type=Tables,keyspace=system_auth,table=roles",
+                                "AutoCompactionDisabled")));
     }
 
     private static void startAttachingAgent() {

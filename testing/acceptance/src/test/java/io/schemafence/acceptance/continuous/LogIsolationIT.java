@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.testkit.process.Polling;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,7 +55,7 @@ class LogIsolationIT {
     }
 
     @Test
-    void logResumesAfterSchemaChangesBesideMasksAndViewFilters() {
+    void logResumesAfterSchemaChangesBesideMasksAndViewFilters() throws IOException {
         cluster.executeDdl(
                 "CREATE TABLE shop.users (k text PRIMARY KEY, email text MASKED WITH mask_inner(1, 1), phone text MASKED WITH DEFAULT, name text)",
                 "ALTER TABLE shop.users DROP phone",
@@ -62,11 +66,19 @@ class LogIsolationIT {
         cluster.executeCql("INSERT INTO shop.orders (k) VALUES (2)");
         cluster.executeCql("DROP TABLE shop.former");
         cluster.getAgent(1).stop();
-        cluster.getNode(1).stop();
-        cluster.getNode(1).start();
-        cluster.awaitConnectivity();
-        // No plugin is attached, so the next one replays this epoch on the sealed metadata.
+        // The agent ends the running plugin, and the next one cannot create its socket.
+        Path socket = cluster.getAgent(1).getStateDirectory().resolve("plugin.sock");
+        Files.delete(socket);
+        Path obstacle = Files.createDirectories(socket.resolve("obstacle"));
+        cluster.getAgent(1).start();
+        Polling.waitUntil(
+                "the replacement has failed",
+                () -> cluster.getAgent(1).readLog().contains("did not start it"));
+        cluster.getAgent(1).stop();
+        // No plugin runs, so the next one replays this epoch on the sealed metadata.
         cluster.executeCql("ALTER TABLE shop.users ADD note text");
+        Files.delete(obstacle);
+        Files.delete(socket);
         cluster.getAgent(1).start();
         ContinuousBackups.awaitBases(cluster);
 

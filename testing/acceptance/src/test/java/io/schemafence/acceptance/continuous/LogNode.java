@@ -80,7 +80,8 @@ record LogNode(TestCluster cluster) implements AutoCloseable {
                 node.getAddress(),
                 node.getSettings().ports().storage(),
                 node.getPluginSocket(),
-                Installation.getCurrent().getPluginJar().getParent()))) {
+                Installation.getCurrent().getPluginJar().getParent(),
+                true))) {
             log.awaitPlugin();
         }
     }

@@ -231,15 +231,24 @@ class ReadLogIT {
     }
 
     @Test
-    void crashDeletesTheLinksAndDoesNotResumeTheOldLog() {
+    void crashSkipsTheUnreadRecordsUnlessTheAgentHasReadMoreThanIsRecorded() {
         node.insertRow("shop.rows", "before", 10);
         node.getProcess().kill();
-        assertThat(log.listLinks()).isNotEmpty();
+        List<Path> oldLinks = log.listLinks();
 
         node.startProcess(log);
+        node.insertRow("shop.rows", "after", 10);
+        long after = log.getRequest().getAfter();
 
-        assertThat(log.listLinks()).isEmpty();
-        assertNewLog("restarted");
+        assertThat(log.listLinks()).isNotEmpty().doesNotContainAnyElementsOf(oldLinks);
+        assertThat(log.readOnce().getCrashEnd()).isGreaterThan(after);
+        log.readToEnd();
+        assertThat(log.listKeys(rowsId)).containsExactly("after");
+
+        node.getProcess().kill();
+        node.startProcess(log);
+        log.getRequest().setAfter(log.getRequest().getAfter() + 1);
+        assertNewLog("outside the retained range");
     }
 
     @Test

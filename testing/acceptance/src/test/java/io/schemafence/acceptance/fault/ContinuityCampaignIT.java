@@ -32,7 +32,7 @@ class ContinuityCampaignIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
-    /** In Cassandra's default mode, a killed node loses acknowledged writes, so the scenarios that permit a gap do not run. */
+    /** In Cassandra's default mode, a killed node loses acknowledged writes, so the scenarios that kill one or permit a gap do not run. */
     private static final boolean IS_PERIODIC = Boolean.getBoolean("campaign.periodic");
 
     private static final Duration WINDOW = Duration.ofSeconds(Long.getLong("campaign.window.seconds", 86_400));
@@ -94,7 +94,9 @@ class ContinuityCampaignIT {
         List<Scenario> scenarios = new ArrayList<>(List.of(
                 new Scenario("rolling-restart", false, faults::restartEachNode),
                 new Scenario("restart-without-agent", false, faults::restartWithoutAgent),
-                new Scenario("flush-without-plugin", false, faults::flushWithoutPlugin),
+                new Scenario("flush-without-agent", false, faults::flushWithoutAgent),
+                new Scenario("crash", false, faults::killEachNode),
+                new Scenario("old-running-disk", true, faults::rollBackRunningNode),
                 new Scenario("crash-without-plugin", true, faults::crashWithoutPlugin),
                 new Scenario("replace-plugin", false, faults::replacePlugin),
                 new Scenario("kill-during-shutdown", true, faults::killDuringShutdown),
@@ -124,7 +126,8 @@ class ContinuityCampaignIT {
                 .as("campaign.scenarios")
                 .isSubsetOf(scenarios.stream().map(Scenario::name).toList());
         return scenarios.stream()
-                .filter(scenario -> !(IS_PERIODIC && scenario.permitsGap()))
+                .filter(scenario -> !(IS_PERIODIC
+                        && (scenario.permitsGap() || scenario.name().equals("crash"))))
                 .filter(scenario -> names.isEmpty() || names.contains(scenario.name()))
                 .toList();
     }

@@ -26,7 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ContinuityFaults {
     static final String KEYSPACE = "workload0";
 
-    /** This node has no plugin until its agent attaches one. The others use {@code -javaagent}. */
+    /** This node's agent attaches its first plugin, and sets up {@code -javaagent} for the next ones. */
     static final int ATTACHED_NUMBER = 2;
 
     private final TestCluster cluster;
@@ -44,6 +44,7 @@ final class ContinuityFaults {
         workload = campaign.getWorkload();
         attachedNode = cluster.getNode(ATTACHED_NUMBER);
         attachingAgent = cluster.getAgent(ATTACHED_NUMBER);
+        attachingAgent.runCli("javaagent");
         truncatedTable = new TruncatedTable(cluster.getSession(), workload.getHistory(), KEYSPACE);
         truncatedTable.createTable();
         cluster.awaitSchemaAgreement();
@@ -69,7 +70,7 @@ final class ContinuityFaults {
         cluster.getAgent(1).start();
     }
 
-    void flushWithoutPlugin() {
+    void flushWithoutAgent() {
         attachingAgent.kill();
         restartNode(attachedNode);
         attachedNode.compactTables(KEYSPACE, "table2");
@@ -84,11 +85,66 @@ final class ContinuityFaults {
 
     void crashWithoutPlugin() {
         attachingAgent.stop();
+        attachingAgent.runCli("javaagent", "--remove");
         restartNode(attachedNode);
         attachedNode.kill();
+        attachingAgent.runCli("javaagent");
         startNode(attachedNode);
         attachedNode.compactTables(KEYSPACE, "table2");
         attachingAgent.start();
+    }
+
+    /** Kills each node at a random time of flushes and compactions, some together with its agent. */
+    void killEachNode() {
+        for (int number = 1; number <= cluster.getRunningNodes().size(); number++) {
+            CassandraNode node = cluster.getNode(number);
+            ServiceProcess agent = cluster.getAgent(number);
+            boolean killsAgent = random.nextBoolean();
+            campaign.runDuringOperations(() -> {
+                CompletableFuture<?> rewrites = CompletableFuture.runAsync(() -> {
+                    node.flushTables(KEYSPACE);
+                    node.compactTables(KEYSPACE, "table0");
+                    truncatedTable.runStep();
+                    node.flushTables(KEYSPACE);
+                });
+                sleepRandomly(3000);
+                node.kill();
+                if (killsAgent) {
+                    agent.kill();
+                }
+                agent.launch();
+                startNode(node);
+                // The kill can have failed a call.
+                rewrites.exceptionally(failure -> null).join();
+                agent.awaitReady();
+            });
+        }
+    }
+
+    /** Starts a node from an image of its disk that was taken while it ran, after a backup has stored later log and bases. */
+    void rollBackRunningNode() {
+        CassandraNode node = cluster.getNode(1 + random.nextInt(2));
+        node.pause();
+        long copyMicros = workload.getHistory().nextTimestamp();
+        copyDirectory(node.getStorageDirectory());
+        node.resume();
+        awaitWrites();
+        campaign.takeBackup();
+        node.kill();
+        keepFingerprint(node);
+        restoreCopy(node.getStorageDirectory());
+        campaign.awaitAudits();
+        workload.getHistory().recordRollback(copyMicros);
+        startNode(node);
+    }
+
+    /** A disk image keeps inode numbers. By a new one of this file, the plugin would recognize a copy. */
+    private static void keepFingerprint(CassandraNode node) {
+        String fingerprint = "/data/schemafence-plugin/node-fingerprint";
+        Unchecked.run(() -> Files.move(
+                Path.of(node.getStorageDirectory() + fingerprint),
+                Path.of(node.getStorageDirectory() + ".copy" + fingerprint),
+                StandardCopyOption.REPLACE_EXISTING));
     }
 
     /** An agent that finds no socket replaces the plugin, as in an upgrade. */
@@ -161,12 +217,7 @@ final class ContinuityFaults {
         startNode(node);
         campaign.takeBackup();
         processes.forEach(ManagedProcess::stop);
-        // A disk image keeps inode numbers. By a new one of this file, the plugin would recognize a copy.
-        String fingerprint = "/data/schemafence-plugin/node-fingerprint";
-        Unchecked.run(() -> Files.move(
-                Path.of(node.getStorageDirectory() + fingerprint),
-                Path.of(node.getStorageDirectory() + ".copy" + fingerprint),
-                StandardCopyOption.REPLACE_EXISTING));
+        keepFingerprint(node);
         directories.forEach(ContinuityFaults::restoreCopy);
         campaign.awaitAudits();
         workload.getHistory().recordRollback(copyMicros);

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -18,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Kills nodes that sync their commit logs periodically, and backs up while node 3's agent is down. Node 2's agent attaches its plugin. */
+/** Kills nodes that sync their commit logs periodically, and backs up while node 3's agent is down. Node 2's agent attaches its first plugin. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CrashIT {
     @RegisterExtension
@@ -36,6 +34,7 @@ class CrashIT {
                 .putConfig(ClusterSettings.WINDOW_KEY, "24h")
                 .configureNodes(node -> node.putYaml("commitlog_sync", "periodic"))
                 .configureEachNode((number, node) -> node.pluginEnabled(number != 2)));
+        cluster.getAgent(2).runCli("javaagent");
         checks = new GapChecks(cluster);
         repaired = new SequenceTable(cluster, "repaired", 3);
         unrepaired = new SequenceTable(cluster, "unrepaired", 3);
@@ -82,11 +81,12 @@ class CrashIT {
         startNodes();
         cluster.getAgent(2).kill();
         cluster.getNode(2).stop();
-        cluster.getNode(2).start();
-        cluster.getNode(2).kill();
+        cluster.getAgent(2).runCli("javaagent", "--remove");
         cluster.getNode(2).start();
         // The evidence of the process without the plugin must outlast a compaction.
         cluster.getNode(2).compactTables("system");
+        cluster.getNode(2).kill();
+        cluster.getAgent(2).runCli("javaagent");
         startNodes();
 
         JsonNode backup = checks.backUpWithoutAgent(3, repaired);
@@ -107,10 +107,10 @@ class CrashIT {
         cluster.executeOnNode(2, ConsistencyLevel.ONE, "INSERT INTO viewed.numbers (id, payload) VALUES (1, 0x01)");
         checks.runNodetool(1, "repair", "--full", "viewed", "numbers");
         cluster.clearMessageFilters();
-        // The plugin records a memtable as unflushed after a second. The view's gets no record, so there is no
-        // condition to await.
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
-
+        // The view's memtable has been dirty for longer than that of the sentinel, once the latter is recorded.
+        cluster.executeDdl("CREATE TABLE viewed.sentinel (id int PRIMARY KEY)");
+        cluster.executeOnNode(1, ConsistencyLevel.ALL, "INSERT INTO viewed.sentinel (id) VALUES (1)");
+        Inventories.awaitUnflushedRecord(cluster, node, "viewed", "sentinel");
         node.kill();
         startNodes();
 

@@ -49,17 +49,18 @@ class DiskLossIT {
 
     @BeforeAll
     static void startCluster() {
-        // The agents attach the plugin, so a node runs without it while its agent is down.
+        // As in an installation, the agents attach the plugin to the first processes.
         cluster = FIXTURE.startCluster(settings -> GapChecks.configureCluster(settings)
                 .configureNodes(each -> each.pluginEnabled(false).putYaml("disk_failure_policy", "best_effort"))
                 .configureEachNode((number, each) -> each.putYaml("initial_token", formatTokens(number))));
+        cluster.getAgents().forEach(agent -> agent.runCli("javaagent"));
         checks = new GapChecks(cluster);
         node = cluster.getNode(2);
     }
 
     @Test
     @Order(1)
-    void restartsAndUnobservedCompactionsAreNoLossOfFiles() {
+    void restartsAndCompactionsWithoutAnAgentAreNoLossOfFiles() {
         SequenceTable table = new SequenceTable(cluster, "healthy", 3);
         SequenceTable truncated = new SequenceTable(cluster, "emptied", 3);
         for (SequenceTable each : List.of(table, table, truncated)) {
@@ -240,8 +241,7 @@ class DiskLossIT {
                 .doesNotContain("intact");
         assertThat(checks.getKeyspaces(backup, 2, "disk_rolled_back")).doesNotContain("intact");
         assertThat(backup.path("uncounted_replicas").toString()).contains("reused_id");
-        assertThat(node.readLog())
-                .contains("table reused_id.numbers has lost one or more of the SSTables with the IDs 2 (");
+        assertThat(node.readLog()).contains("table reused_id.numbers has lost the SSTables with the IDs 2 (");
         GapChecks.assertQuorum(checks.backUpWithoutAgent(2, lostAll));
 
         checks.runNodetool(2, "repair", "lost_all");

@@ -53,6 +53,7 @@ class ReplicationGapIT {
         rebuildAllNodes("rebuilt");
         cluster.getNode(1).stop();
         cluster.start();
+        cluster.getAgents().forEach(agent -> agent.runCli("javaagent"));
         checks.awaitNodes();
     }
 

@@ -79,9 +79,17 @@ class HostEnvironmentIT {
         try (TestCluster cluster = createCluster("-XX:+DisableAttachMechanism")) {
             startProcesses(cluster);
 
-            awaitStatusText(cluster, "-javaagent");
+            awaitStatusText(cluster, "schemafence javaagent");
 
-            assertThat(cluster.getNode(1).readLog()).doesNotContain(THREAD_DUMP);
+            CassandraNode node = cluster.getNode(1);
+            assertThat(node.readLog()).doesNotContain(THREAD_DUMP);
+
+            // Without the attach mechanism, only the script's line can load the plugin.
+            node.stop();
+            node.start();
+            awaitHealthyStatus(cluster);
+            cluster.getAgent(1).runCli("javaagent", "--remove");
+            awaitStatusText(cluster, "javaagent_missing");
         }
     }
 
@@ -95,6 +103,8 @@ class HostEnvironmentIT {
             startProcesses(cluster);
             awaitStatusText(cluster, "ReadWritePaths=" + stateDirectory);
 
+            cluster.getAgent(1).runCli("javaagent", "--remove");
+
             node.kill();
             // The files that the node needs are mounted again from the original /tmp, which is the working directory.
             String bindMounts = Stream.of(
@@ -106,6 +116,7 @@ class HostEnvironmentIT {
             runInMountNamespace(
                     node, "cd /tmp; mount -t tmpfs tmpfs /tmp; " + bindMounts + "cd '" + node.getDirectory() + "'");
             node.start();
+            cluster.getAgent(1).runCli("javaagent");
 
             checkBackupAndRestore(cluster);
             assertThat(node.readLog()).doesNotContain(THREAD_DUMP);
@@ -150,6 +161,8 @@ class HostEnvironmentIT {
                         .toList());
             }
             startProcesses(cluster);
+            onJdk25.runCli(cluster.getAgent(1).getDirectory().resolve("schemafence.yaml"), "javaagent")
+                    .requireSuccess();
 
             checkBackupAndRestore(cluster);
 
@@ -174,6 +187,7 @@ class HostEnvironmentIT {
         List<ManagedProcess> processes = List.of(cluster.getNode(1), cluster.getAgent(1), cluster.getManager(1));
         processes.forEach(ManagedProcess::launch);
         processes.forEach(ManagedProcess::awaitReady);
+        cluster.getAgent(1).runCli("javaagent");
     }
 
     /** Runs {@code script} in a new mount namespace before the node starts. */

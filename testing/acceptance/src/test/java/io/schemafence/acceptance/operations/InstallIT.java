@@ -225,7 +225,12 @@ class InstallIT {
 
     @Test
     @Order(4)
-    void attachesAgainAfterNodeRestart() {
+    void attachesAgainToANodeThatStartsWithoutThePlugin() {
+        assertThat(distribution.runCli(configFile, "status").stdout()).contains("javaagent_missing");
+        assertThat(distribution
+                        .runCli(AGENTS.get(1).getDirectory().resolve("schemafence.yaml"), "javaagent")
+                        .stderr())
+                .contains("cannot pass the path", "path with spaces");
         cluster.getNode(2).stop();
         cluster.getNode(2).start();
         cluster.awaitAllNodesLive();

@@ -15,7 +15,6 @@ import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.TableFiles;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedEntry;
 import io.schemafence.protocol.plugin.PluginMethods;
@@ -239,7 +238,6 @@ class AddedSstablesIT {
 
     /** journal/sai-pin-prevents-start.md */
     @Test
-    @ExpectedFailure("failure of the first start")
     void nodeStartsAfterCrashIfAComponentWasRewrittenDuringThePin() throws IOException {
         List<Path> files = pinIndexedSstable("resampled");
         Files.setLastModifiedTime(

@@ -173,7 +173,7 @@ class AttachIT {
     private static String awaitProblem(String address, int port) {
         Path socket = FIXTURE.createDirectory().resolve("plugin.sock");
         try (PluginAttacher attacher =
-                PluginAttacher.start(new AttachSettings(address, port, socket, INSTALLED_JARS))) {
+                PluginAttacher.start(new AttachSettings(address, port, socket, INSTALLED_JARS, true))) {
             return await().atMost(Polling.TIMEOUT)
                     .until(attacher::getProblem, Optional::isPresent)
                     .orElseThrow();
@@ -182,7 +182,7 @@ class AttachIT {
 
     private static PluginAttacher startAttacher(CassandraNode node, Path jars) {
         return PluginAttacher.start(new AttachSettings(
-                node.getAddress(), node.getSettings().ports().storage(), node.getPluginSocket(), jars));
+                node.getAddress(), node.getSettings().ports().storage(), node.getPluginSocket(), jars, true));
     }
 
     private static String getBuildId(PluginProbe plugin) {

@@ -43,6 +43,7 @@ class NodeStateIT {
                         .putYaml("commitlog_sync", "batch")
                         .addJvmFlags("-Dcassandra.disable_paxos_auto_repairs=true")));
         node = cluster.getNode(1);
+        cluster.getAgent(1).runCli("javaagent");
         cluster.executeDdl(RestoredKeys.describeKeyspace("shop", 1), "CREATE TABLE shop.orders (id int PRIMARY KEY)");
         takeBackup(cluster);
         ContinuousBackups.awaitBases(cluster);
@@ -131,12 +132,12 @@ class NodeStateIT {
         cluster.executeCql(
                 "INSERT INTO shop.documents (id, parts) VALUES (1, ?)",
                 Collections.nCopies(mebibytes, ByteBuffer.allocate(1 << 20)));
-        restartNodeWithoutPlugin();
+        restartNodeWithoutAgent();
         cluster.start();
         takeBackup(cluster);
     }
 
-    private static void restartNodeWithoutPlugin() {
+    private static void restartNodeWithoutAgent() {
         cluster.getAgent(1).stop();
         node.stop();
         node.start();

@@ -11,7 +11,6 @@ import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.plugin.PluginProbe.OpenSnapshot;
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.CallStatus;
 import io.schemafence.protocol.plugin.CaptureSchemaRequest;
@@ -287,7 +286,6 @@ class SnapshotIT {
     /** journal/pins-outlast-drain.md. It leaves the cluster without its node. */
     @Test
     @Order(Integer.MAX_VALUE)
-    @ExpectedFailure("deleted rows")
     void rowsOfAPinnedSstableStayDeletedIfAKilledNodeIsMoved() throws IOException {
         createTable("moved", 2);
         node.flushTables("shop", "moved");

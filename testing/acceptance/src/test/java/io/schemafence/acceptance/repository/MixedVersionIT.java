@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.MoreCollectors;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.testkit.cluster.ServiceProcess;
 import io.schemafence.testkit.process.CommandResult;
+import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.Polling;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,8 +45,11 @@ class MixedVersionIT {
                 "CREATE TABLE shop.orders (id int PRIMARY KEY, payload blob)");
         takeBackup();
         ContinuousBackups.awaitBases(cluster);
-        ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
+        String initialId = takeBackup();
+        ContinuousBackups.assertUsedLog(cluster, initialId, "shop.orders");
         awaitPoint();
+
+        String logId = readLogId(3);
 
         // A manager that was overlooked saves nothing of an upgraded node.
         upgradeProcess(cluster.getAgent(1));
@@ -78,7 +83,9 @@ class MixedVersionIT {
                 "a backup has all nodes",
                 () -> attemptBackup().path("coverage").asText().equals("all"));
         ContinuousBackups.awaitBases(cluster);
-        ContinuousBackups.assertUsedLog(cluster, takeBackup(), "shop.orders");
+        String upgradedId = takeBackup();
+        ContinuousBackups.assertUsedLog(cluster, upgradedId, "shop.orders");
+        assertThat(readReplayPosition(upgradedId, logId)).isEqualTo(readReplayPosition(initialId, logId));
         awaitPoint();
 
         cluster.runJson("cleanup", "--full");
@@ -94,8 +101,15 @@ class MixedVersionIT {
         Path keyFile = FIXTURE.createDirectory().resolve("keys.json");
         Keysets.createKeyFile(keyFile);
         cluster = FIXTURE.createCluster(settings -> settings.continuous(true)
-                .configureNodes(node -> node.pluginEnabled(false))
+                .configureEachNode((number, node) -> node.pluginEnabled(number == 3))
                 .putConfig("repository.encryption_key_file", keyFile.toString()));
+        // Node 3 loads the previous version's plugin with -javaagent, and its agent has agent.plugin_socket.
+        cluster.getNode(3)
+                .setCommandMapper(command -> command.stream()
+                        .map(argument -> argument.replace(
+                                "-javaagent:" + Installation.getCurrent().getPluginJar(),
+                                "-javaagent:" + getPreviousHome() + "/plugin/schemafence-plugin.jar"))
+                        .toList());
         cluster.getAgents().forEach(agent -> usePreviousVersion(agent, "agent"));
         usePreviousVersion(cluster.getManager(1), "manager");
         cluster.start();
@@ -153,12 +167,28 @@ class MixedVersionIT {
     }
 
     private static List<String> buildPreviousCommand(ServiceProcess process, String subcommand) {
-        String home = requireNonNull(System.getenv(HOME_VARIABLE), HOME_VARIABLE + " is not set: see CONTRIBUTING.md");
         return List.of(
-                home + "/bin/schemafence",
+                getPreviousHome() + "/bin/schemafence",
                 "--config",
                 process.getDirectory().resolve("schemafence.yaml").toString(),
                 subcommand);
+    }
+
+    private static String getPreviousHome() {
+        return requireNonNull(System.getenv(HOME_VARIABLE), HOME_VARIABLE + " is not set: see CONTRIBUTING.md");
+    }
+
+    private String readLogId(int number) {
+        return ContinuousBackups.readLogStatus(cluster, cluster.getAgent(number))
+                .getLogId();
+    }
+
+    private long readReplayPosition(String backupId, String logId) {
+        return ContinuousBackups.readTable(cluster, backupId, "shop.orders").stream()
+                .filter(stored -> stored.manifest().getCut().getLogId().equals(logId))
+                .flatMap(stored -> stored.base().stream())
+                .collect(MoreCollectors.onlyElement())
+                .getReplayFrom();
     }
 
     private static void upgradeProcess(ServiceProcess process) {

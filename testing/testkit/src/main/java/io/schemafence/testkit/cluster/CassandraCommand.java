@@ -2,13 +2,16 @@ package io.schemafence.testkit.cluster;
 
 import com.google.common.net.HostAndPort;
 import io.schemafence.testkit.process.ClassArchive;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.LogbackFile;
+import io.schemafence.testkit.process.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +38,7 @@ final class CassandraCommand {
         Files.createDirectories(configDirectory.resolve("triggers"));
         Documents.writeDocument(Documents.YAML, configDirectory.resolve("cassandra.yaml"), buildYaml());
         LogbackFile.writeConfiguration(configDirectory);
+        Files.write(configDirectory.resolve("cassandra-env.sh"), new byte[0], StandardOpenOption.CREATE);
         Files.writeString(
                 configDirectory.resolve("cassandra-rackdc.properties"),
                 "dc=" + settings.datacenter() + "\nrack=" + settings.rack() + "\n");
@@ -66,8 +70,29 @@ final class CassandraCommand {
         if (settings.pluginEnabled()) {
             flags.add("-javaagent:" + installation.getPluginJar() + "=" + pluginSocket);
         }
+        flags.addAll(readScriptFlags());
         flags.addAll(settings.jvmFlags());
         return buildCommand(flags, "org.apache.cassandra.service.CassandraDaemon", List.of());
+    }
+
+    /** Evaluates cassandra-env.sh as Cassandra's start script does. */
+    private List<String> readScriptFlags() throws IOException {
+        Path script = directory.resolve("conf/cassandra-env.sh");
+        if (Files.size(script) == 0) {
+            return List.of();
+        }
+        return CommandResult.runCommand(
+                        List.of(
+                                "sh",
+                                "-c",
+                                ". \"$0\"; for flag in $JVM_OPTS; do echo \"$flag\"; done",
+                                script.toString()),
+                        Map.of("JAVA", Installation.getJavaExecutable(), "JVM_OPTS", ""),
+                        Polling.TIMEOUT)
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .toList();
     }
 
     List<String> buildCommand(List<String> jvmFlags, String mainClass, List<String> arguments) {

@@ -2,6 +2,8 @@ package io.schemafence.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Installation;
 import io.schemafence.testkit.process.ManagedProcess;
 import io.schemafence.testkit.process.Polling;
@@ -39,6 +41,10 @@ public final class ServiceProcess extends ManagedProcess {
         ServiceProcess agent = new ServiceProcess("agent", directory, node.getAddress(), AGENT_PORT, cli);
         if (node.getSettings().pluginEnabled()) {
             agent.putConfig("agent.plugin_socket", node.getPluginSocket().toString());
+        } else {
+            agent.putConfig(
+                    "agent.cassandra_config",
+                    node.getDirectory().resolve("conf/cassandra.yaml").toString());
         }
         agent.putConfig("agent.state_directory", agent.getStateDirectory().toString());
         return agent;
@@ -77,6 +83,14 @@ public final class ServiceProcess extends ManagedProcess {
             return controlled;
         });
         return control;
+    }
+
+    /** Runs a command with the configuration of this process's last start, as on its host. */
+    @CanIgnoreReturnValue
+    public CommandResult runCli(String... arguments) {
+        return new Cli(new ConfigFile(getDirectory().resolve("schemafence.yaml")), cli.environment(), cli.profile())
+                .run(arguments)
+                .requireSuccess();
     }
 
     public String getAddress() {

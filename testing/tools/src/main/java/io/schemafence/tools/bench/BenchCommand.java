@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             BenchCommand.LargeFiles.class,
             BenchCommand.Loaded.class,
             BenchCommand.Faults.class,
+            CrashCommand.class,
             BenchCommand.Restore.class,
             LargeRestoreCommand.class,
             LargeNodeCommand.class,

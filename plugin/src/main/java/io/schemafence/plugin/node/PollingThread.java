@@ -1,7 +1,6 @@
-package io.schemafence.plugin.replica;
+package io.schemafence.plugin.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.schemafence.plugin.node.PluginThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -11,11 +10,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs a task every second and on request, and logs a failure once however often it repeats. Thread-safe. */
-final class PollingThread implements AutoCloseable {
+public final class PollingThread implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     @FunctionalInterface
-    interface Task {
+    public interface Task {
         void run() throws IOException, InterruptedException;
     }
 
@@ -26,28 +25,28 @@ final class PollingThread implements AutoCloseable {
     private volatile boolean isFailing;
     private volatile long lastSuccessNanos = System.nanoTime();
 
-    PollingThread(String purpose, Task task) {
+    public PollingThread(String purpose, Task task) {
         thread = PluginThreads.createFactory(purpose).newThread(() -> repeatTask(task));
     }
 
-    void start() {
+    public void start() {
         thread.start();
     }
 
     /** Returns false if the last run failed, or if none has ended for {@code timeout} because the thread hangs or has died. */
-    boolean isHealthy(Duration timeout) {
+    public boolean isHealthy(Duration timeout) {
         return !isFailing && System.nanoTime() - lastSuccessNanos < timeout.toNanos();
     }
 
     /** Returns a latch that opens at the end of a run that starts after this call. */
-    CountDownLatch requestRun() {
+    public CountDownLatch requestRun() {
         CountDownLatch run = Objects.requireNonNull(nextRun.get());
         requests.release();
         return run;
     }
 
     /** A long task calls this between its steps. An interrupt could close a file that Cassandra shares with the task. */
-    void pause(Duration duration) throws InterruptedException {
+    public void pause(Duration duration) throws InterruptedException {
         if (closed) {
             throw new InterruptedException(thread.getName() + " is closed");
         }
