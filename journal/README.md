@@ -51,6 +51,8 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Shipping the log without garbage, and merging only indexes](log-shipping.md)
 - [The spool](log-spool.md)
 - [The log across restarts](log-continuity.md)
+- [Observing a node from its start](javaagent.md)
+- [Bases across a crash](crash-continuity.md)
 - [The cut: when a base and the log replace a snapshot](cut.md)
 - [A cut that examines only the tables that differ](slot-scan.md)
 - [Bases and the agent's side of a cut](bases.md)
@@ -226,7 +228,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [A crash of a process without the plugin left no gap](crash-without-plugin.md)
 - [A decommission before the next backup hid a data loss](decommission-hides-loss.md)
 - [The drop of a damaged table hid its data loss](drop-hides-data-loss.md)
-- [An unobserved rewrite is reported as lost files (open)](false-files-lost.md)
+- [An unobserved rewrite is reported as lost files](false-files-lost.md)
 - [A kill and restart under writes can give a false `files_lost` and `data_lost`](false-loss-after-crash-under-writes.md)
 - [A future timestamp gave a false `data_lost` after a crash](future-timestamp-gives-false-loss.md)
 - [A stream did not pass its source's gap on](gaps-of-stream-sources.md)

@@ -11,3 +11,5 @@ Test: `SstableBalanceTest.detectsAnImportNoLargerThanTheEmptyChunks`.
 
 Bases of 0.2.0 can be wrong for this reason, [a purged tombstone](purged-tombstone-hides-write.md) or [a replay](online-commit-log-replay.md). The seal's version is therefore 2.
 The upgraded plugin refuses the old seal and starts a log with a new ID, in which no earlier base is valid. Test: `SealFileTest.refusesVersionOne`.
+
+`SstableBalance` and its test were later [deleted](javaagent.md): a listed SSTable that is gone now always costs the base.

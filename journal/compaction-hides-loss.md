@@ -20,7 +20,7 @@ Requiring that record for every file was rejected: `nodetool flush` and `compact
 The bytes of an anticompaction are an estimate, so they count only for files with such a record. After a `scrub`, which its snapshot shows,
 each recorded file needs a copy with as many partitions.
 
-## Still open
+## What these rules left open
 
 - `scrub --no-snapshot` leaves the same files and records as a `cleanup`, or as one with a compaction after it. Reporting all of those
   would report [false losses](false-files-lost.md), which `UnobservedRewriteIT` forbids.
@@ -36,4 +36,4 @@ scrub and a compaction, or an incremental repair and a flush of the system table
 
 ## Tests
 
-`TableInventoryTest`, `DiskLossIT`. `TableInventoryTest.scrubWithoutASnapshotDoesNotPassForACleanup` is expected to fail.
+All of these rules were [deleted](javaagent.md), which closed the first two cases. `DiskLossIT` keeps the histories, and `UnobservedRewriteIT` has the scrub.

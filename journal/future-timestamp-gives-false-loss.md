@@ -10,3 +10,5 @@ Cassandra compacted the replay's flush with the older files. No row was lost, bu
 **Cost.** Such a cell masks new writes. If its file is compacted with a new flush before the attach, a lost commit log is only `crashed` for that table, as before the other fix.
 
 **Test.** `TableInventoryTest.futureTimestampOfARecordedFileDoesNotHideTheReplay`.
+
+The rule and its test were later [deleted](javaagent.md): no compaction precedes the check any more.

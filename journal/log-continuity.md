@@ -1,7 +1,7 @@
 # The log across restarts
 
 Each plugin load started a new log, so a rolling restart or an upgrade cost every node new bases: up to 3.3 TB a node at the
-target size. [continuity.md](../docs/continuity.md) describes the result.
+target size. [continuity.md](../docs/continuity.md) describes the result. The byte counts below were later [replaced](javaagent.md), and the log now [outlasts a crash](crash-continuity.md) too.
 
 Saving the plugin's state at a drain is easy. The problem is the time until the next plugin listens. Cassandra starts
 compactions before any plugin can be active, an attached plugin comes seconds or hours late, and each `DROP TABLE` flushes all

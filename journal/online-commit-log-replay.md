@@ -8,8 +8,8 @@ A replay applies mutations without logging them, and the plugin took every flush
 A plugin that starts during a replay does not resume the log. A replay that ended while no plugin ran has flushed, and those SSTables join the base.
 
 The first idea was to recognize the replay's flush by `FlushReason.STARTUP`. No notification carries the reason, another flush can come first,
-and a replay that fails halfway does not flush at all. That last case remains unnoticed if it happens entirely while no plugin is loaded, and the table is not flushed before the plugin resumes.
+and a replay that fails halfway does not flush at all.
 
 Cost: a new base of each table in the replayed segments. Test: `BaseValidityIT.rowsOfACommitLogReplayOnARunningNodeAreRestored`.
-`ContinuousRestartIT.rowsOfAnInterruptedReplayWithoutThePluginAreRestored` shows the open case, and is expected to fail. Cassandra keeps no
-record of such a replay, so a fix must flush each written table whenever a plugin resumes the log. That was not built.
+Cassandra keeps no record of a replay that fails while no plugin is loaded, so a process without the plugin [is a gap](javaagent.md).
+Test: `ContinuousRestartIT.rowsOfAnInterruptedReplayWithoutThePluginAreRestored`.

@@ -9,12 +9,12 @@ startup only in the same directory.
 A pre-shutdown hook now ends every snapshot, releases the added SSTables, and waits for the running captures and then for Cassandra's deletions, up to 20 s each.
 A draining node refuses new snapshots. The existing post-shutdown hook is too late: the executor that deletes files has stopped by then.
 
-A node that is killed still leaves its pinned files, as it leaves those of Cassandra's own streams and validations. Start it once before you move its directories.
+A node that is killed still leaves its pinned files, as it leaves those of Cassandra's own streams and validations.
 
 Cost: an upload no longer continues on a drained node. Test: `AddedSstablesIT.drainReleasesEveryPinAndRefusesNewOnes`.
 
-**The kill stays open.** `SnapshotIT.rowsOfAPinnedSstableStayDeletedIfAKilledNodeIsMoved` is expected to fail: Cassandra has deleted the input with the
-tombstone, and loads the pinned input again. Three fixes were considered, and none was built:
+**After a kill,** Cassandra had deleted the input with the tombstone, and loaded the pinned input again in a moved directory. [With `-javaagent`](javaagent.md), `ObsoleteFiles` now deletes
+the inputs of each committed transaction beside its log. Test: `SnapshotIT.rowsOfAPinnedSstableStayDeletedIfAKilledNodeIsMoved`. Three fixes had been rejected before:
 
 | Fix | Obstacle |
 | --- | --- |

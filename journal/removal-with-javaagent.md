@@ -6,4 +6,6 @@
 
 **Fix.** The steps in docs/install.md remove the option first, and name those directories. No code can help, because the JVM exits before it loads any.
 
-**Test.** None: the procedure is manual.
+Later, `schemafence javaagent` [made the option conditional](javaagent.md), so the order no longer matters.
+
+**Test.** `JavaAgentOptionTest.jarThatWouldStopTheJvmAddsNoOption`.

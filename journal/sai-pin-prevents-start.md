@@ -18,8 +18,8 @@ the compaction, but not for one that precedes the pin. Pins by hard link would r
 **Cost.** One `stat` for each file of an SSTable with an index, at each snapshot and each addition. The agent reads one small file of such an SSTable again
 after the upgrade. Neither was measured.
 
-**Left.** If Cassandra rewrites `Summary.db` or `TOC.txt` after the table's last pin, as when it resamples index summaries or drops an index, only the deletion
-protects that SSTable, and the window of a second remains.
+**Later.** If Cassandra rewrites `Summary.db` or `TOC.txt` after the table's last pin, as when it resamples index summaries or drops an index, only the deletion
+protects that SSTable, and a window of a second remained. [With `-javaagent`](javaagent.md), `ObsoleteFiles` deletes such files before Cassandra checks them.
 
 **Test.** `AddedSstablesIT.nodeStartsAfterCrashBeforeOrphanedIndexFilesAreDeleted`. Without the fix, the node exited with the message above.
-`nodeStartsAfterCrashIfAComponentWasRewrittenDuringThePin` is expected to fail.
+`nodeStartsAfterCrashIfAComponentWasRewrittenDuringThePin` tests the later case.

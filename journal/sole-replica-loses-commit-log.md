@@ -11,7 +11,7 @@ Otherwise the table has `files_lost`.
 
 **Cost.** A false `files_lost` after a crash, if the replayed writes, a later flush and an older file are compacted together before the attach.
 
-**Tests.** `TableInventoryTest.compactionWithARecordedFilePassesForTheReplayOnlyWithoutLaterWrites`, and `merged_later` in `DiskLossIT`.
+**Tests.** `merged_later` in `DiskLossIT`. The rule was later [replaced](javaagent.md) by watching the replay.
 
 ## Only the newest writes
 

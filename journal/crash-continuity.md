@@ -1,0 +1,39 @@
+# Bases across a crash
+
+## Problem
+
+A SIGKILL ended the log. The node uploaded every SSTable that compaction had written since its bases, which with bases of several days is most of the node.
+It also forgot when its rows had arrived, so all of them counted as new writes, and **its peers** discarded the bases of every table that had purged a tombstone:
+40 MB against 2.5 KB without the crash, for a table of 20 MB. [Design](../docs/design.md#why-a-base-outlasts-a-crash) has the argument for the result.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Read the old segments | A killed process leaves no provable end, and a compressed or encrypted segment lacks its buffer. The replay puts the same rows into SSTables anyway |
+| Write the seal every few seconds | Each table that has compacted since loses its base, and those are the busy ones |
+| Add the generations to the SSTable inventory | The two listen separately, so a kill between them leaves a compaction without its purge bound. The inventory must also forget an input earlier than the generation may |
+| **A journal that the generations write, under their monitor** | One record has the files and the state that reflects them. It also replaced the seal's own listing of SSTables |
+| Continue after a power loss too | Each end of a generation would need a sync before the next read of the log, and a `forcecompact` just before the loss stays undecidable. With an unchanged boot ID the page cache orders everything, and no sync is needed. Not built |
+| Take S from the agent's last read instead of its stored position | Fewer tables would fail the rule on removed SSTables, but a kill of the agent with the node would be a gap |
+
+The history of writes is valid with any prefix of the journal, because an unknown SSTable counts as new. So peers keep their bases after a power loss or a gap too.
+The exception is a kill in the milliseconds between a compaction's commit and its record, whose output then counts as new.
+
+## What the first design missed
+
+- **A cut from before the crash.** The agent reads the positions that the crash has taken as an empty range. A cut among them that was still waiting for the store would have ended with
+  neither those records nor the joining SSTables. The response names the range, and the agent fails such a cut.
+- **Positions must not repeat.** A base can have been pinned beyond the last read. The log goes on 32,768 segments later, more than it can have unread.
+- **Counting additions.** A base's generation is a random value plus its number of added SSTables. After a rollback, another addition could get the same number. A base of an earlier plugin instance
+  may now only be at or below the recorded number, by as many additions as join again. That also keeps the bases through a second crash before the upload.
+- **A deadlock, by reading.** The journal first recorded the truncation time. Cassandra holds that lock during a flush, and the flush threads would have waited for it.
+  Truncations are observed anyway, so only the seal has the time.
+- **A torn record parsed.** protobuf's `parseDelimitedFrom` accepts a message that ends between two fields. A test that cuts the file at every byte found it. The inventory had the same defect.
+- **Cassandra replays purged tombstones.** After `forcecompact` has left a table without files, nothing marks its part of the commit log as flushed. The first test of a write after a purge
+  therefore had nothing to hide, until it dropped a table to delete the segments.
+
+## Tests
+
+`CrashContinuityIT` has a purge before the crash with a later, older write; a purge that the log lacks; a row that only the log has; and the peer's base.
+`ReadLogIT`, `LogShipperTest.failsOnlyTheCutWhoseRecordsACrashHasTaken`, `JournalContentTest`, and the [campaigns](../docs/reliability.md#the-continuity-campaign).
