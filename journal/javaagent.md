@@ -29,7 +29,8 @@ Using that leaves every setting alone, so no rule has to restore one. A manual c
   must get a flush whose header has their lowest timestamp. That rule existed, and was exact except that a compaction could replace the flush first.
 - **A process in between.** Each start flushes system tables with its own segment IDs. The plugin keeps an upper bound of its process's IDs on disk, 1,000 ahead. An ID above
   that and below the current process's is a process without the plugin. The gossip generation looked simpler, but a metadata listener raises it before the plugin can read it.
-  Each such period renews an ID that all records carry, so no file has to be deleted in a particular order.
+  Each such period renews an ID that all records carry, so no file has to be deleted in a particular order. A plugin that stops listening, after a failure or for
+  its replacement, deletes one record, so that a restart finds such a period too.
 
 A period without the plugin is the gap `crashed`, not `files_lost`: at one replica the latter would refuse `restore latest` after each such restart.
 
@@ -50,4 +51,4 @@ An agent with `agent.plugin_socket` never attached, so an upgrade left the old p
 ## Tests
 
 `DiskLossIT`, `UnobservedRewriteIT`, `CrashIT`, `ContinuousRestartIT`, `MixedVersionIT`, `HostEnvironmentIT`, `JavaAgentOptionTest`, and
-`CrashContinuityIT.pluginThatFailsAfterItHasPausedCompactionLeavesItRunning`.
+`CrashContinuityIT.pluginThatFailsAfterItHasPausedCompactionLeavesItRunningAndCausesAGap`.

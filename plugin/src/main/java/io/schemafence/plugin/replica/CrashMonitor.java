@@ -1,5 +1,6 @@
 package io.schemafence.plugin.replica;
 
+import io.schemafence.plugin.node.PluginDirectory;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.DrainHook;
 import io.schemafence.plugin.node.PluginThreads;
@@ -90,6 +91,11 @@ public final class CrashMonitor implements AutoCloseable {
                 .build();
         LedgerFiles.writeMessage(file, current);
         return current;
+    }
+
+    /** Makes the next plugin instance find an unobserved period. It needs no free space. */
+    static void forgetProcess(Path directory) {
+        PluginDirectory.deleteTemporaryFile(directory.resolve(FILE_NAME));
     }
 
     /**

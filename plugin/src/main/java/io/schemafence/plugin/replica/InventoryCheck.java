@@ -36,7 +36,12 @@ public final class InventoryCheck implements INotificationConsumer, AutoCloseabl
     private final Set<ColumnFamilyStore> unreplayedTables = ConcurrentHashMap.newKeySet();
     private final Map<ColumnFamilyStore, String> lossesByTable = new ConcurrentHashMap<>();
 
-    private InventoryCheck() {}
+    private final Path directory;
+    private volatile boolean isFinished;
+
+    private InventoryCheck(Path directory) {
+        this.directory = directory;
+    }
 
     /** Durably records a crash and the lost SSTables. The node must have opened its tables, and not yet replayed or compacted. */
     public static InventoryCheck start(Path directory) throws IOException {
@@ -49,7 +54,7 @@ public final class InventoryCheck implements INotificationConsumer, AutoCloseabl
             // Cassandra flushes each entry of the metadata log before it applies it.
             ledger.recordDiskLoss(DataGap.Cause.FILES_LOST);
         }
-        InventoryCheck check = new InventoryCheck();
+        InventoryCheck check = new InventoryCheck(directory);
         LocalReplica.streamTables(metadata).forEach(table -> {
             ColumnFamilyStore store = TableStores.findStore(table.keyspace, table.id);
             if (store != null) {
@@ -116,6 +121,11 @@ public final class InventoryCheck implements INotificationConsumer, AutoCloseabl
         unreplayedTables.forEach(
                 store -> lossesByTable.put(store, "unflushed writes, which the commit log did not replay"));
         recordLosses(ledger);
+    }
+
+    /** The new inventory has replaced the old one, and listens. */
+    void endCheck() {
+        isFinished = true;
         close();
     }
 
@@ -144,8 +154,12 @@ public final class InventoryCheck implements INotificationConsumer, AutoCloseabl
         ledger.recordLosses(gaps);
     }
 
+    /** Before {@link #endCheck}, this begins a period without the plugin. */
     @Override
     public void close() {
+        if (!isFinished) {
+            CrashMonitor.forgetProcess(directory);
+        }
         inventories.keySet().forEach(store -> store.getTracker().unsubscribe(this));
     }
 }

@@ -109,6 +109,7 @@ public final class ReplicaMonitor implements AutoCloseable {
                 startupCheck.get().finishCheck(ledger);
             }
             monitor.inventory.refreshInventory(ClusterMetadata.current());
+            startupCheck.ifPresent(InventoryCheck::endCheck);
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;

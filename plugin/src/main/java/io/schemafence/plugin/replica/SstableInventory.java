@@ -202,7 +202,7 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
 
     private void appendChange(WatchedTable table, Iterable<SSTableReader> added, Iterable<SSTableReader> removed) {
         InventoryChange.Builder change = InventoryChange.newBuilder()
-                .setTableId(table.store.metadata.id.toString())
+                .setTableId(table.store.metadata.id.toLongString())
                 .setTimeMillis(System.currentTimeMillis())
                 .setObservationId(observationId)
                 .setEpoch(table.epoch)
@@ -218,9 +218,10 @@ final class SstableInventory implements INotificationConsumer, AutoCloseable {
         file.appendRecord(change.build());
     }
 
+    /** Deletes the file, so that a restart is an unobserved period unless another plugin instance has taken over. */
     @Override
     public void close() {
         tables.keySet().forEach(tracker -> tracker.unsubscribe(this));
-        file.close();
+        file.discardFile();
     }
 }

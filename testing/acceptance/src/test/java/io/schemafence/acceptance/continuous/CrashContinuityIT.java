@@ -209,16 +209,28 @@ class CrashContinuityIT {
 
     @Test
     @Order(4)
-    void pluginThatFailsAfterItHasPausedCompactionLeavesItRunning() throws IOException {
+    void pluginThatFailsAfterItHasPausedCompactionLeavesItRunningAndCausesAGap() throws IOException {
         node.stop();
         // The plugin replaces this file only when it resumes.
-        Files.createDirectory(node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory.new"));
+        Path obstacle = Files.createDirectory(node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory.new"));
 
         startNode();
 
         Polling.waitUntil("the plugin has failed", () -> node.readLog().contains("plugin could not start"));
         assertThat(isCompactionDisabled("system_auth", "roles")).isFalse();
         assertThat(isCompactionDisabled("shop", "idle")).isTrue();
+
+        node.compactTables("shop");
+        node.stop();
+        Files.delete(obstacle);
+        startNode();
+
+        Polling.waitUntil(
+                "the log has a gap",
+                () -> readLogStatus(cluster, cluster.getAgent(2))
+                        .getLastGapCause()
+                        .contains("without the plugin"));
+        assertThat(node.readLog()).doesNotContain("has lost the SSTables");
     }
 
     private static boolean isCompactionDisabled(String keyspace, String table) {
