@@ -46,7 +46,8 @@ public final class CommitLogArchive implements MutationLog {
      * @param baseInvalidator gets the ID of each table of which a read skips an update, before the agent gets the response
      * @param positionRecorder then gets the log's description, without segments
      */
-    public CommitLogArchive(Consumer<ByteString> baseInvalidator, Consumer<SealedLog> positionRecorder, UnusedUpdates.Probe probe) {
+    public CommitLogArchive(
+            Consumer<ByteString> baseInvalidator, Consumer<SealedLog> positionRecorder, UnusedUpdates.Probe probe) {
         this.probe = probe;
         this.baseInvalidator = baseInvalidator;
         this.positionRecorder = positionRecorder;

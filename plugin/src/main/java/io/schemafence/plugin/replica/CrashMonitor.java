@@ -1,8 +1,8 @@
 package io.schemafence.plugin.replica;
 
-import io.schemafence.plugin.node.PluginDirectory;
 import com.google.common.collect.Streams;
 import io.schemafence.plugin.node.DrainHook;
+import io.schemafence.plugin.node.PluginDirectory;
 import io.schemafence.plugin.node.PluginThreads;
 import io.schemafence.protocol.format.DataGap;
 import io.schemafence.protocol.plugin.CrashLedgerFile;

@@ -46,7 +46,8 @@ public final class LogContinuity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogContinuity.class);
     private static final String UNOBSERVED_CAUSE = "Cassandra has run without the plugin";
 
-    private final CommitLogArchive log = new CommitLogArchive(this::invalidateBases, this::recordLog, Ineligibility::observeIneligibility);
+    private final CommitLogArchive log =
+            new CommitLogArchive(this::invalidateBases, this::recordLog, Ineligibility::observeIneligibility);
     private final DrainHook drainHook = new DrainHook(() -> writeSeal(log::sealLog));
     private final BasePlanner planner;
     private final TableGenerations generations;

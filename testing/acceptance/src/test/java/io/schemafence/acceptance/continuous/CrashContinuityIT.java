@@ -212,7 +212,8 @@ class CrashContinuityIT {
     void pluginThatFailsAfterItHasPausedCompactionLeavesItRunningAndCausesAGap() throws IOException {
         node.stop();
         // The plugin replaces this file only when it resumes.
-        Path obstacle = Files.createDirectory(node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory.new"));
+        Path obstacle =
+                Files.createDirectory(node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory.new"));
 
         startNode();
 

@@ -19,7 +19,7 @@ final class PurgingTables {
     static final String SINGLE = "single";
     static final String PAIRED = "paired";
     static final List<String> KEYSPACES = List.of(SINGLE, PAIRED);
-    static final List<String> NAMES = List.of("counters", "viewed", "expiring");
+    static final List<String> NAMES = List.of("counters", "viewed", "expiring", "plain");
 
     private static final int KEY_COUNT = 200;
     private static final int WRITE_COUNT = 20;
@@ -43,6 +43,7 @@ final class PurgingTables {
                     "CREATE KEYSPACE %s WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %d}"
                             .formatted(keyspace, keyspace.equals(SINGLE) ? 1 : 2),
                     "CREATE TABLE " + keyspace + ".counters (id int, line int, amount counter" + options,
+                    "CREATE TABLE " + keyspace + ".plain (id int, line int, amount int" + options,
                     "CREATE TABLE " + keyspace + ".viewed (id int, line int, amount int" + options,
                     "CREATE TABLE " + keyspace + ".expiring (id int, line int, amount int" + options
                             + " AND gc_grace_seconds = 0 AND default_time_to_live = 86400");
@@ -92,7 +93,7 @@ final class PurgingTables {
 
     /** Writes tombstones and expired cells that the next compaction may purge. */
     void deleteRows() {
-        String table = pickKeyspace() + (random.nextBoolean() ? ".viewed" : ".expiring");
+        String table = pickKeyspace() + "." + NAMES.get(1 + random.nextInt(NAMES.size() - 1));
         List<String> statements = List.of(
                 "DELETE FROM %s WHERE id = %d",
                 "DELETE FROM %s WHERE id = %d AND line > 0",

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
@@ -17,17 +18,20 @@ import io.schemafence.testkit.cluster.JmxClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Compares restores with their source after random deletions, purges, repairs, ring changes and kills, for counters, the base table
- * of a view, and a table without gc_grace_seconds. docs/reliability.md lists the system properties.
+ * of a view, a table without gc_grace_seconds and a plain one. docs/reliability.md lists the system properties.
  */
 class TableKindsCampaignIT {
     @RegisterExtension
@@ -35,9 +39,15 @@ class TableKindsCampaignIT {
 
     private static final int ROUND_COUNT = Integer.getInteger("campaign.rounds", 3);
     private static final int STEPS_PER_ROUND = 5;
+    private static final int MAX_KILL_DELAY_MILLIS = 400;
 
     /** Restarts and ring changes take most of a run's time. */
     private static final boolean HAS_SLOW_STEPS = System.getProperty("campaign.seed") != null;
+
+    /** Replaces the ring changes by kills in a third of all steps. */
+    private static final boolean HAS_MANY_KILLS = Boolean.getBoolean("campaign.kills");
+
+    private static final boolean IS_PERIODIC = Boolean.getBoolean("campaign.periodic");
 
     private enum RestoreMode {
         SHUFFLE,
@@ -50,7 +60,7 @@ class TableKindsCampaignIT {
             .rackCount(1)
             .cmsCount(1)
             .continuous(true)
-            .configureNodes(node -> node.putYaml("commitlog_sync", "batch")
+            .configureNodes(node -> node.putYaml("commitlog_sync", IS_PERIODIC ? "periodic" : "batch")
                     .putYaml("auto_snapshot", false)
                     .putYaml("hinted_handoff_enabled", false)
                     .putYaml("transfer_hints_on_decommission", false)));
@@ -97,9 +107,11 @@ class TableKindsCampaignIT {
                 Map.entry("compaction", () -> rewriteTables("forceKeyspaceCompaction", false, tables.pickKeyspace())),
                 Map.entry("upgrade", () -> rewriteTables("upgradeSSTables", tables.pickKeyspace(), false)),
                 Map.entry("collection", () -> rewriteTables("garbageCollect", "CELL", 1, tables.pickKeyspace()))));
-        if (HAS_SLOW_STEPS) {
+        if (HAS_MANY_KILLS) {
+            steps.addAll(Collections.nCopies(steps.size() / 2, Map.entry("kill", () -> restartNode(this::killNode))));
+        } else if (HAS_SLOW_STEPS) {
             steps.add(Map.entry("restart", () -> restartNode(CassandraNode::stop)));
-            steps.add(Map.entry("kill", () -> restartNode(CassandraNode::kill)));
+            steps.add(Map.entry("kill", () -> restartNode(this::killNode)));
             steps.add(Map.entry("ring", this::changeRing));
             steps.add(Map.entry("ring", this::changeRing));
         }
@@ -123,6 +135,26 @@ class TableKindsCampaignIT {
         List<String> command = new ArrayList<>(List.of("repair", "--full", PAIRED));
         command.addAll(NAMES);
         pickNode().runNodetool(command.toArray(String[]::new)).requireSuccess();
+    }
+
+    /** Kills the node at a random time of flushes and compactions that follow deletions, or just after them. */
+    private void killNode(CassandraNode node) {
+        tables.deleteRows();
+        if (IS_PERIODIC) {
+            // A sole replica would lose acknowledged writes that the stored log can have.
+            node.flushTables(PurgingTables.SINGLE);
+        }
+        String compactedKeyspace = tables.pickKeyspace();
+        CompletableFuture<?> rewrites = random.nextBoolean()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> {
+                    node.flushTables(compactedKeyspace);
+                    node.compactTables(compactedKeyspace);
+                });
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(MAX_KILL_DELAY_MILLIS)));
+        node.kill();
+        // The kill can have failed a call.
+        rewrites.exceptionally(failure -> null).join();
     }
 
     /** Every other time, the node runs without its agent for a compaction and some writes. */
