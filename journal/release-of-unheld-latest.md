@@ -8,4 +8,4 @@ and the first backup stayed held.
 **Fix.** While `latest` is not held and something else is, the command is refused with `ambiguous_latest`, and lists the holds.
 The retry of a request that was applied still succeeds, as does a release by ID.
 
-**Test.** `BackupResolverTest.releaseOfLatestIsRefusedWhileOnlyAnOlderBackupIsHeld`.
+**Test.** `SourceResolverTest.releaseOfLatestIsRefusedWhileOnlyAnOlderBackupIsHeld`.

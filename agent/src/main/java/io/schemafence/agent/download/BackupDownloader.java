@@ -24,7 +24,7 @@ import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.plugin.BuildSstableRequest;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.cql.SystemKeyspaces;
 import io.schemafence.repository.manifest.NodeManifests;
@@ -80,8 +80,8 @@ public final class BackupDownloader {
      * @throws IncompleteDownloadException after it has written the rest, if a saved file is missing or corrupt
      */
     public DownloadResult downloadBackup(DownloadRequest request) throws IOException {
-        BackupEntry backup = BackupResolver.resolveNewest(
-                store, repository.getCatalog().read(), request.backupId().value());
+        BackupEntry backup = new SourceResolver(store, repository.getCatalog().read())
+                .resolveNewest(request.backupId().value());
         RootManifest root = RootManifests.read(store, backup.requireResult().rootManifest());
         List<SavedNode> nodes = selectNodes(root, request.node());
         FilterResolver filters = new FilterResolver(resources, root, request.outputDirectory());

@@ -16,14 +16,19 @@ import io.schemafence.cli.command.Subcommand;
 import io.schemafence.cli.output.Formats;
 import io.schemafence.cli.output.TextTable;
 import io.schemafence.manager.api.ApiException;
+import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupResolver;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.OlderTables;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceName;
+import io.schemafence.repository.backup.SourceResolver;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.repository.catalog.CatalogState;
+import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.verify.CopyScanner;
 import io.schemafence.repository.verify.DamageRecorder;
 import java.io.IOException;
@@ -63,30 +68,32 @@ final class DownloadCommand extends Subcommand {
                 Repository repository = openRepository()) {
             CatalogState state = repository.getCatalog().read();
             CopyScanner copy = new CopyScanner(repository.getStore(), state);
-            ResolvedBackup resolved = BackupResolver.resolveBackup(
-                    repository.getStore(),
-                    state,
-                    backup,
-                    tables,
-                    false,
-                    source -> !repository.getCatalog().isOriginal(state)
-                            && copy.lacksObjects(source, List.of(TableSet.of(tables))));
+            ResolvedSource resolved = new SourceResolver(repository.getStore(), state)
+                    .resolveTables(
+                            backup,
+                            tables,
+                            false,
+                            source -> !repository.getCatalog().isOriginal(state)
+                                    && copy.lacksObjects(source, List.of(TableSet.of(tables))));
             resolved.warnings().forEach(warning -> getOutput().printMessage("warning: " + warning));
+            if (SourceName.parse(backup) == SourceName.Alias.LATEST_POINT) {
+                nameOlderSources(repository, state, resolved.source(), tables);
+            }
             BackupDownloader downloader = new BackupDownloader(repository, worker);
             String actor = "user:" + System.getProperty("user.name");
             DownloadResult result;
             try {
                 result = downloader.downloadBackup(
-                        new DownloadRequest(resolved.backup().id(), outputDirectory, tables, node));
+                        new DownloadRequest(resolved.source().id(), outputDirectory, tables, node));
             } catch (IncompleteDownloadException e) {
                 findRecorder(repository)
                         .ifPresent(
-                                recorder -> recorder.recordKeys(actor, e.getDamagedKeys(), List.of(resolved.backup())));
+                                recorder -> recorder.recordKeys(actor, e.getDamagedKeys(), List.of(resolved.source())));
                 throw new ApiException(
                         HttpURLConnection.HTTP_CONFLICT, "backup_damaged", String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
                 findRecorder(repository)
-                        .ifPresent(recorder -> recorder.recordCause(actor, e, List.of(resolved.backup())));
+                        .ifPresent(recorder -> recorder.recordCause(actor, e, List.of(resolved.source())));
                 throw classifyFailure(e);
             }
             getOutput().printResult(result, DownloadCommand::renderResult);
@@ -95,6 +102,15 @@ final class DownloadCommand extends Subcommand {
             }
         }
         return ExitCode.SUCCESS;
+    }
+
+    /** One directory has one schema, so the tables of each earlier source need their own. */
+    private void nameOlderSources(Repository repository, CatalogState state, BackupEntry point, TableSelection tables) {
+        RootManifest root =
+                RootManifests.read(repository.getStore(), point.requireResult().rootManifest());
+        OlderTables.findSources(repository.getStore(), state, point, root, tables)
+                .groups()
+                .forEach(group -> getOutput().printMessage("warning: download separately " + group.describeTime()));
     }
 
     /** Returns empty for a copy of the repository, in which no damage is recorded. */

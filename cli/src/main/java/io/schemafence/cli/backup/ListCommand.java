@@ -19,7 +19,8 @@ final class ListCommand extends Subcommand {
     @Option(
             names = "--table",
             paramLabel = "KEYSPACE.TABLE",
-            description = "Only the backups that hold this table, with its changes.")
+            description =
+                    "Only the backups that hold this table, and the last recovery point before each of its changes.")
     @Nullable
     String table;
 
@@ -50,6 +51,6 @@ final class ListCommand extends Subcommand {
     private List<?> listBackups(Repository repository) {
         return table == null
                 ? BackupViews.listBackups(repository.getCatalog().read())
-                : new SchemaHistory(repository).listBackupsOfTable(table);
+                : new SchemaHistory(repository).listSourcesOfTable(table);
     }
 }

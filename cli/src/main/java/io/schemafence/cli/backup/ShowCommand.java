@@ -11,10 +11,10 @@ import io.schemafence.manager.restore.RestoreView;
 import io.schemafence.protocol.id.OperationId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupViews;
-import io.schemafence.repository.backup.PointResolver;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceName;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Refusal;
@@ -31,9 +31,7 @@ final class ShowCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        if (!name.equals(BackupViews.LATEST)
-                && !PointResolver.isPointName(name)
-                && OperationId.parse(name) instanceof RestoreId id) {
+        if (SourceName.Alias.findAlias(name).isEmpty() && OperationId.parse(name) instanceof RestoreId id) {
             getOutput().printResult(readRestore(id), RestoreText::renderSummary);
         } else {
             ApiCall call = ApiCall.of("GET", "backups", name);
@@ -46,9 +44,9 @@ final class ShowCommand extends Subcommand {
 
     private JsonNode readBackup(Repository repository) {
         CatalogState state = repository.getCatalog().read();
-        ResolvedBackup resolved = BackupResolver.resolveRestorable(repository.getStore(), state, name);
+        ResolvedSource resolved = new SourceResolver(repository.getStore(), state).resolveRestorable(name);
         return ApiJson.addWarnings(
-                BackupViews.showBackup(repository.getStore(), state, resolved.backup()), resolved.warnings());
+                BackupViews.showBackup(repository.getStore(), state, resolved.source()), resolved.warnings());
     }
 
     /** A read-only restore is not in the catalog: only its manager knows it. */

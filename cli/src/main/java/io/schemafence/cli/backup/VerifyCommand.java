@@ -11,9 +11,9 @@ import io.schemafence.manager.api.ApiJson;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupResolver;
-import io.schemafence.repository.backup.BackupViews;
 import io.schemafence.repository.backup.MonitoredBackups;
+import io.schemafence.repository.backup.SourceName;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
@@ -87,10 +87,11 @@ final class VerifyCommand extends Subcommand {
     }
 
     private List<BackupEntry> selectBackups(Repository repository, CatalogState state) {
-        List<BackupEntry> monitored =
-                backup.equals(BackupViews.LATEST) ? new MonitoredBackups(state).listUsable() : List.of();
+        List<BackupEntry> monitored = SourceName.parse(backup) == SourceName.Alias.LATEST
+                ? new MonitoredBackups(state).listUsable()
+                : List.of();
         return monitored.isEmpty()
-                ? List.of(BackupResolver.resolveNewest(repository.getStore(), state, backup))
+                ? List.of(new SourceResolver(repository.getStore(), state).resolveNewest(backup))
                 : monitored;
     }
 
@@ -100,10 +101,9 @@ final class VerifyCommand extends Subcommand {
                 ? verifier.verifyBackup("user:" + System.getProperty("user.name"), entry, options)
                 : checkCopy(verifier, entry, options);
         // A check that does not read everything can miss damage that an earlier one has recorded.
-        BackupEntry verified = BackupResolver.resolveNewest(
-                repository.getStore(),
-                repository.getCatalog().getCachedState(),
-                report.id().value());
+        BackupEntry verified = new SourceResolver(
+                        repository.getStore(), repository.getCatalog().getCachedState())
+                .resolveNewest(report.id().value());
         BackupStatus status = verified.getStatus();
         boolean intact = report.intact() && (status != BackupStatus.DAMAGED || report.catalogError() != null);
         if (report.intact() && !intact) {

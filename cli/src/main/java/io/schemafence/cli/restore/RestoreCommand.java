@@ -18,6 +18,7 @@ import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.backup.SourceName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,36 +97,80 @@ final class RestoreCommand extends Subcommand {
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createRequestBody();
         ManagerClient client = getClient();
-        if (dryRun || (flags.replace && confirmation.needsPrompt("restore --replace"))) {
-            JsonNode plan = requestPlan(client, body);
-            if (dryRun || !plan.path("problems").isEmpty()) {
-                getOutput()
-                        .printResult(
-                                plan, json -> RestoreText.renderPlan(json, flags.ownFiles) + "Nothing was changed.");
-                return plan.path("problems").isEmpty() ? ExitCode.SUCCESS : ExitCode.FAILURE;
+        List<ObjectNode> parts = splitRequest(client, body);
+        boolean asksUser = !dryRun && flags.replace && confirmation.needsPrompt("restore --replace");
+        // No part starts unless all can.
+        if (dryRun || asksUser || parts.size() > 1) {
+            List<JsonNode> plans = new ArrayList<>();
+            for (ObjectNode part : parts) {
+                JsonNode plan = requestPlan(client, part);
+                plans.add(plan);
+                // A newer backup may become 'latest' while the user reads the plan.
+                part.set("backup", plan.path("backup_id"));
             }
-            getOutput().printMessage(RestoreText.renderPlan(plan, false));
-            confirmation.askUser(getOutput(), "Drop and restore the tables whose action is 'replace'?");
-            // A newer backup may have become 'latest' while the user read the plan.
-            body.set("backup", plan.path("backup_id"));
+            boolean isAccepted =
+                    plans.stream().allMatch(plan -> plan.path("problems").isEmpty());
+            if (dryRun || !isAccepted) {
+                printParts(plans, plan -> RestoreText.renderPlan(plan, flags.ownFiles), "Nothing was changed.");
+                return isAccepted ? ExitCode.SUCCESS : ExitCode.FAILURE;
+            }
+            if (asksUser) {
+                plans.forEach(plan -> getOutput().printMessage(RestoreText.renderPlan(plan, false)));
+                confirmation.askUser(getOutput(), "Drop and restore the tables whose action is 'replace'?");
+            }
         }
         if (flags.roles && !flags.replace && !confirmation.isConfirmed()) {
-            confirmPasswords(client, body);
+            confirmPasswords(client, parts.get(0));
         }
+        List<JsonNode> restores = new ArrayList<>();
+        boolean isSuccess = true;
+        while (isSuccess && restores.size() < parts.size()) {
+            JsonNode restore =
+                    runRestore(client, parts.get(restores.size()), detach && restores.size() == parts.size() - 1);
+            restores.add(restore);
+            isSuccess = Set.of(RestoreView.Status.RUNNING.toString(), RestoreView.Status.COMPLETED.toString())
+                    .contains(restore.path("status").asText());
+        }
+        parts.subList(restores.size(), parts.size())
+                .forEach(part -> getOutput()
+                        .printMessage("Not restored: " + Formats.formatValue(part.path("includes")) + ", from "
+                                + part.path("backup").asText()));
+        printParts(restores, RestoreText::renderSummary, "");
+        return isSuccess ? ExitCode.SUCCESS : ExitCode.FAILURE;
+    }
+
+    /** Returns one request for each source of the selected tables. Only {@code latest-point} can have several. */
+    private List<ObjectNode> splitRequest(ManagerClient client, ObjectNode body) throws InterruptedException {
+        if (SourceName.parse(backup) != SourceName.Alias.LATEST_POINT) {
+            return List.of(body);
+        }
+        JsonNode parts = client.repeatRequest(
+                ApiCall.of("POST", "restores", "parts").withBody(body), RESPONSE_TIMEOUT, response -> false);
+        getOutput().printWarnings(parts);
+        return parts.path("requests").valueStream().map(ObjectNode.class::cast).toList();
+    }
+
+    private JsonNode runRestore(ManagerClient client, ObjectNode body, boolean detaches) throws InterruptedException {
         RestoreId id = RestoreId.generate();
         JsonNode restore = sendRequest(client, body.put("id", id.value()));
-        if (!detach) {
-            getOutput()
-                    .printMessage(
-                            "Started " + id + ". It continues if this command ends; 'schemafence cancel' stops it.");
-            restore = client.awaitOperation(
-                    restore, ApiCall.getOperation(id), new ProgressLine(getOutput(), RestoreText::renderProgress));
+        if (detaches) {
+            return restore;
         }
-        getOutput().printResult(restore, RestoreText::renderSummary);
-        return Set.of(RestoreView.Status.RUNNING.toString(), RestoreView.Status.COMPLETED.toString())
-                        .contains(restore.path("status").asText())
-                ? ExitCode.SUCCESS
-                : ExitCode.FAILURE;
+        getOutput()
+                .printMessage("Started " + id + ". It continues if this command ends; 'schemafence cancel' stops it.");
+        return client.awaitOperation(
+                restore, ApiCall.getOperation(id), new ProgressLine(getOutput(), RestoreText::renderProgress));
+    }
+
+    /** The output is one document, so the first result holds the others. */
+    private void printParts(List<JsonNode> results, Function<JsonNode, String> renderer, String suffix) {
+        ObjectNode document = results.get(0).deepCopy();
+        results.stream()
+                .skip(1)
+                .forEach(result -> document.withArray("older_parts").add(result));
+        getOutput()
+                .printResult(
+                        document, json -> results.stream().map(renderer).collect(Collectors.joining("\n")) + suffix);
     }
 
     /** Asks only if an existing role would get another password. The start reports any problem of the plan. */

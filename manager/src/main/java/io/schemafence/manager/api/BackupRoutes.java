@@ -11,12 +11,11 @@ import io.schemafence.manager.backup.BackupService;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.Repository;
-import io.schemafence.repository.backup.BackupResolver;
 import io.schemafence.repository.backup.BackupView;
-import io.schemafence.repository.backup.BackupViews;
-import io.schemafence.repository.backup.PointResolver;
 import io.schemafence.repository.backup.RecoveryWindow;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceName;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogEvent;
 import io.schemafence.repository.catalog.CatalogState;
@@ -87,25 +86,18 @@ final class BackupRoutes {
     private List<?> listBackups(ApiRequest request) {
         Optional<String> table = request.findParameter("table");
         return table.isPresent()
-                ? new SchemaHistory(repository).listBackupsOfTable(table.get())
+                ? new SchemaHistory(repository).listSourcesOfTable(table.get())
                 : backups.listBackups();
     }
 
     /** A long poll asks no other manager, so that a paused one cannot delay the result. */
     private Object showBackup(ApiRequest request) throws InterruptedException {
-        if (PointResolver.isPointName(request.getId())) {
-            ResolvedBackup point = resolveBackup(request);
-            return ApiJson.addWarnings(
-                    BackupViews.showBackup(
-                            repository.getStore(), repository.getCatalog().getCachedState(), point.backup()),
-                    point.warnings());
+        if (!(SourceName.parse(request.getId()) instanceof SourceName.Id named)
+                || named.id().isPoint()) {
+            ResolvedSource resolved = resolveBackup(request);
+            return ApiJson.addWarnings(backups.showSource(resolved.source()), resolved.warnings());
         }
-        if (request.getId().equals(BackupViews.LATEST)) {
-            ResolvedBackup latest = resolveBackup(request);
-            return ApiJson.addWarnings(
-                    backups.awaitBackup(latest.backup().id(), request.getWaitTimeout()), latest.warnings());
-        }
-        BackupId id = BackupId.parse(request.getId());
+        BackupId id = named.id();
         BackupView backup = backups.awaitBackup(id, request.getWaitTimeout());
         boolean runsElsewhere = backup.status() == BackupStatus.RUNNING && backup.step() == null;
         if (runsElsewhere
@@ -143,8 +135,8 @@ final class BackupRoutes {
 
     private JsonNode setHold(ApiRequest request, boolean held) {
         ChangePrecondition precondition = new ChangePrecondition(repository.getCatalog(), request);
-        ResolvedBackup resolved = resolveBackup(request);
-        BackupId id = resolved.backup().id();
+        ResolvedSource resolved = resolveBackup(request);
+        BackupId id = resolved.source().id();
         // In an earlier attempt, 'latest' may have resolved to another backup. All points share one hold.
         boolean releasesAlias = !held && !BackupId.isValid(request.getId());
         CatalogEvent change = new RetentionEvents.HoldChanged(id, held);
@@ -155,15 +147,15 @@ final class BackupRoutes {
         if (releasesAlias && !id.isPoint()) {
             CatalogState state = repository.getCatalog().read();
             if (!precondition.isApplied(state, concernsHold, change::equals)) {
-                BackupResolver.checkReleaseOfLatest(state, id);
+                SourceResolver.checkReleaseOfLatest(state, id);
             }
         }
         precondition.appendOnce(change, concernsHold);
         return ApiJson.addWarnings(Map.of("id", id, "held", held), resolved.warnings());
     }
 
-    private ResolvedBackup resolveBackup(ApiRequest request) {
-        return BackupResolver.resolveRestorable(
-                repository.getStore(), repository.getCatalog().read(), request.getId());
+    private ResolvedSource resolveBackup(ApiRequest request) {
+        return new SourceResolver(repository.getStore(), repository.getCatalog().read())
+                .resolveRestorable(request.getId());
     }
 }

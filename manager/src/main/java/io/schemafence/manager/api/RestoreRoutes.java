@@ -9,12 +9,16 @@ import io.schemafence.manager.Manager;
 import io.schemafence.manager.restore.PlanningOutcome;
 import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.restore.plan.RestoreOption;
+import io.schemafence.manager.restore.plan.RestoreParts;
 import io.schemafence.manager.restore.plan.RestoreRequest;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.input.InvalidInputException;
+import io.schemafence.protocol.selection.TableSet;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.catalog.CatalogRefusalException;
+import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Refusal;
+import io.schemafence.repository.verify.CopyScanner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +79,8 @@ final class RestoreRoutes {
                         .requireMount(repository),
                 Route.of(HandlerType.POST, "/restores", this::startRestore, "wait_ms", "plan_wait_ms")
                         .requireMount(repository),
+                Route.of(HandlerType.POST, "/restores/parts", this::splitRestore)
+                        .requireMount(repository),
                 Route.of(HandlerType.GET, "/restores/{id}", this::showRestore, "wait_ms", "local")
                         .requireMountForRefusal(repository),
                 Route.of(HandlerType.POST, "/restores/{id}/cancel", this::cancelRestore)
@@ -110,6 +116,18 @@ final class RestoreRoutes {
         }
         request.context().status(HttpStatus.ACCEPTED);
         return restore;
+    }
+
+    private RestoreParts splitRestore(ApiRequest request) throws IOException {
+        RestoreRequest start = request.parseBody(StartBody.class).toRequest();
+        CatalogState state = repository.getCatalog().read();
+        CopyScanner copy = new CopyScanner(repository.getStore(), state);
+        return RestoreParts.splitRequest(
+                repository.getStore(),
+                state,
+                start,
+                source -> !repository.getCatalog().isOriginal(state)
+                        && copy.lacksObjects(source, List.of(TableSet.of(start.toSelection()))));
     }
 
     /** A manager that does not answer must not keep the others from restoring. */

@@ -26,6 +26,7 @@ import io.schemafence.protocol.plugin.PlacementHistory;
 import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.backup.BackupView;
 import io.schemafence.repository.backup.BackupViews;
+import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupStatus;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.coverage.UncountedReplica;
@@ -87,6 +88,11 @@ public final class BackupService {
     /** Returns the backup once it has ended, or with its progress after {@code timeout}, which may be zero. */
     public BackupView awaitBackup(BackupId id, Duration timeout) throws InterruptedException {
         return showBackup(runner.awaitEnd(id, timeout), id);
+    }
+
+    /** Returns a backup or recovery point with the details of its root manifest. */
+    public BackupView showSource(BackupEntry source) {
+        return showSource(dependencies.catalog().getCachedState(), source);
     }
 
     public List<BackupView> listBackups() {
@@ -210,8 +216,12 @@ public final class BackupService {
     }
 
     private BackupView showBackup(CatalogState state, BackupId id) {
-        BackupView view =
-                BackupViews.showBackup(dependencies.rootManifests()::readManifest, state, state.getBackup(id));
+        return showSource(state, state.getBackup(id));
+    }
+
+    private BackupView showSource(CatalogState state, BackupEntry source) {
+        BackupId id = source.id();
+        BackupView view = BackupViews.showBackup(dependencies.rootManifests()::readManifest, state, source);
         BackupProgress progress = progressById.get(id);
         if (progress != null && view.status() == BackupStatus.RUNNING) {
             return progress.addToView(view);

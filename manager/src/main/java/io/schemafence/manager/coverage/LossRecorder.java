@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.TableDefinition;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.HostId;
+import io.schemafence.repository.backup.Sources;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.Catalog;
@@ -53,11 +54,13 @@ public final class LossRecorder {
      */
     public record Report(DataLosses losses, List<Baseline> lost) {}
 
+    private final ObjectStore store;
     private final RecoveryPoints points;
     private final Function<BlobReference, RootManifest> manifestReader;
     private final SchemaStore schemas;
 
     public LossRecorder(ObjectStore store, Function<BlobReference, RootManifest> manifestReader, SchemaStore schemas) {
+        this.store = store;
         points = new RecoveryPoints(store);
         this.manifestReader = manifestReader;
         this.schemas = schemas;
@@ -86,9 +89,8 @@ public final class LossRecorder {
                 .filter(source -> source.requireResult().losses().keyspacesByLossId().values().stream()
                         .allMatch(List::isEmpty))
                 .findFirst();
-        Optional<BackupEntry> previous = Stream.concat(backup.stream(), point.stream())
-                .reduce((older, newer) ->
-                        newer.start().position() >= older.start().position() ? newer : older);
+        Optional<BackupEntry> previous =
+                Stream.concat(backup.stream(), point.stream()).max(Sources.OLDEST_FIRST);
         return new Comparison(state, root, idsByHost, previous, point).createReport();
     }
 
@@ -291,10 +293,7 @@ public final class LossRecorder {
 
         private Optional<BackupEntry> findSource(BackupId id) {
             return sources.computeIfAbsent(
-                    id,
-                    key -> state.findBackup(id)
-                            .filter(BackupEntry::isCommitted)
-                            .or(() -> points.findReadablePoint(state, id)));
+                    id, key -> new Sources(store, state).findEntry(id).filter(BackupEntry::isCommitted));
         }
 
         /** Host IDs and table IDs repeat across clusters, so a former owner's manifest shows nothing. */

@@ -59,7 +59,25 @@ public record PreparedRestore(
                 managerId,
                 ResumptionCodec.encodeMessage(plan),
                 new RestoreScope(
-                        plan.getTablesCount(), totalBytes, replaced.size(), replaced, loadsAllTables, requestSha256),
+                        plan.getTablesCount(),
+                        totalBytes,
+                        replaced.size(),
+                        replaced,
+                        loadsAllTables,
+                        requestSha256,
+                        listRenamedTargets()),
                 RestoreProgress.createInitial(nodes, recordedWarnings));
+    }
+
+    private List<String> listRenamedTargets() {
+        List<TableName> names = plan.getTablesList().stream()
+                .filter(table -> !TableName.of(table.getTarget())
+                        .equals(new TableName(table.getSourceKeyspace(), table.getSourceName())))
+                .map(table -> TableName.of(table.getTarget()))
+                .toList();
+        return names.stream()
+                .map(name -> names.size() > RestoreScope.MAX_NAME_COUNT ? name.keyspace() + ".*" : name.toString())
+                .distinct()
+                .toList();
     }
 }

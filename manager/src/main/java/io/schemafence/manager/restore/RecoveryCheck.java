@@ -18,6 +18,7 @@ import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.repository.backup.Sources;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.CatalogState;
@@ -177,7 +178,7 @@ final class RecoveryCheck {
     }
 
     private Optional<BackupEntry> findSource(BackupId id) {
-        return id.isPoint() ? points.findReadablePoint(state, id) : state.findBackup(id);
+        return new Sources(dependencies.store(), state).findEntry(id);
     }
 
     private boolean isOfRestoredCluster(BackupEntry source) {

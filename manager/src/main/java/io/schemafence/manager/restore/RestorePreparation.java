@@ -44,8 +44,8 @@ import io.schemafence.protocol.schema.Grants;
 import io.schemafence.protocol.schema.SchemaDescription;
 import io.schemafence.protocol.schema.TableInspection;
 import io.schemafence.protocol.selection.TableSet;
-import io.schemafence.repository.backup.BackupResolver;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupHistory;
 import io.schemafence.repository.catalog.BackupStatus;
@@ -298,15 +298,14 @@ final class RestorePreparation {
         TableSet selected = TableSet.of(request.toSelection());
         List<TableSet> tables =
                 restoresRoles ? List.of(selected, TableSet.of(SystemKeyspaces.AUTH + ".*")) : List.of(selected);
-        ResolvedBackup resolved = BackupResolver.resolveBackup(
-                store,
-                catalog,
-                request.backup(),
-                request.toSelection(),
-                restoresRoles,
-                source -> !isOriginalRepository && copy.lacksObjects(source, tables));
+        ResolvedSource resolved = new SourceResolver(store, catalog)
+                .resolveTables(
+                        request.backup(),
+                        request.toSelection(),
+                        restoresRoles,
+                        source -> !isOriginalRepository && copy.lacksObjects(source, tables));
         resolved.warnings().forEach(findings::addWarning);
-        BackupEntry backup = resolved.backup();
+        BackupEntry backup = resolved.source();
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;
         if (isDataOnly && request.schemaFrom() == null) {
             throw new RestoreRefusedException("Backup " + backup.id() + " is data_only, so it has no proven schema;"

@@ -124,7 +124,7 @@ record RecentResults(
                         entry -> new Problem(
                                 "node_not_saved",
                                 "Node " + node.getAddress() + " answers, but the newest "
-                                        + (entry.id().isPoint() ? "recovery points" : "backups") + " lack it. In "
+                                        + entry.id().getKindName() + "s lack it. In "
                                         + entry.id()
                                         + ": "
                                         + findMissingReason(entry, node).orElse("the root manifest is unreadable"),

@@ -17,7 +17,7 @@ import io.schemafence.protocol.id.SessionId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.BackupEvents;
 import io.schemafence.repository.catalog.BackupParameters;
@@ -132,8 +132,9 @@ final class LossHistory {
     }
 
     BackupId resolveName(String name, String keyspace) {
-        return BackupResolver.resolveBackup(store, getState(), name, selectKeyspace(keyspace))
-                .backup()
+        return new SourceResolver(store, getState())
+                .resolveTables(name, selectKeyspace(keyspace))
+                .source()
                 .id();
     }
 

@@ -45,6 +45,11 @@ public record BackupId(String value) implements OperationId, WriterId {
         return value.startsWith(POINT_PREFIX);
     }
 
+    /** Returns "backup" or "recovery point", for a message. */
+    public String getKindName() {
+        return value.startsWith(POINT_PREFIX) ? "recovery point" : "backup";
+    }
+
     public boolean isPointOf(SessionId seriesId) {
         return isPoint() && value.startsWith(seriesId.getToken(), value.lastIndexOf('-') + 1);
     }

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes backups from the repository alone. */
 public final class BackupViews {
-    /** Stands for a backup ID; see {@link BackupResolver}. */
-    public static final String LATEST = "latest";
-
     private BackupViews() {}
 
     /** Returns every backup, oldest first, without reading a manifest. */
@@ -50,6 +47,11 @@ public final class BackupViews {
         return state.listBackups().stream()
                 .map(backup -> createView(state, backup, Optional.empty()))
                 .toList();
+    }
+
+    /** Returns one backup or recovery point, without reading a manifest. */
+    public static BackupView describeEntry(CatalogState state, BackupEntry source) {
+        return createView(state, source, Optional.empty());
     }
 
     /** Returns one backup with the details of its root manifest. */

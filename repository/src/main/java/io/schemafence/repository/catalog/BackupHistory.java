@@ -99,28 +99,44 @@ public final class BackupHistory {
         // Until a backup follows its end, only its own record shows that a restore may leave tables unfinished.
         Predicate<BackupEntry> isSource = backup -> state.restores().values().stream()
                 .anyMatch(restore -> restore.backupId().equals(backup.id())
-                        && !restore.isCompleted()
-                        && (restore.isRunning()
-                                || !isSavedAfter(TableSet.of(backup.parameters().selection()), restore.lastUpdate())));
+                        && needsSource(restore, backup.parameters().selection()));
         return newestFirst.stream()
                 .filter(isSource.or(backup -> unfinished.stream()
                         .anyMatch(tables -> backup.getRestorableTables().mayOverlap(tables))))
                 .toList();
     }
 
-    /** Returns whether backups after {@code header}, of {@code selection} or of each schedule, show that no table is unfinished. */
-    boolean areFinishedAfter(TableSelection selection, RecordHeader header) {
+    /**
+     * Returns whether {@code restore} may have to be repeated from its source, which has {@code selection}. That ends once later backups,
+     * of that selection or, for a point, of each schedule, show that no table is unfinished. No schedule need select a renamed table.
+     */
+    boolean needsSource(RestoreEntry restore, TableSelection selection) {
+        if (restore.isRunning() || restore.isCompleted()) {
+            return restore.isRunning();
+        }
         // A transient reason can hide that a table is unfinished.
-        Predicate<TableSelection> isFinished = tables -> isSavedAfter(
-                TableSet.of(tables),
-                header,
+        Predicate<TableSet> isFinished = tables -> isSavedAfter(
+                tables,
+                restore.lastUpdate(),
                 backup -> !backup.getUnrestorableTables().hasTransientReason()
                         && !backup.getUnrestorableTables()
                                 .reasonsByGlob()
                                 .containsValue(ReasonCode.RESTORE_UNFINISHED));
         Collection<TableSelection> scheduled = getScheduledSelections().values();
-        return isFinished.test(selection)
-                || (!scheduled.isEmpty() && scheduled.stream().allMatch(isFinished));
+        boolean areSavedTablesFinished = isFinished.test(TableSet.of(selection))
+                || (state.findSeriesOfPoint(restore.backupId()).isPresent()
+                        && !scheduled.isEmpty()
+                        && scheduled.stream().map(TableSet::of).allMatch(isFinished));
+        return !areSavedTablesFinished
+                || restore.scope().renamedTargets().stream()
+                        .anyMatch(glob -> !isFinished.test(TableSet.of(glob)) && !isRestoredAfter(restore, glob));
+    }
+
+    private boolean isRestoredAfter(RestoreEntry failed, String target) {
+        return state.restores().values().stream()
+                .anyMatch(later -> later.isCompleted()
+                        && later.start().position() > failed.start().position()
+                        && later.scope().renamedTargets().contains(target));
     }
 
     private boolean isSavedAfter(TableSet tables, RecordHeader header) {
@@ -177,6 +193,14 @@ public final class BackupHistory {
                         .filter(series -> series.pins().backups().contains(adoption.backupId()))
                         .isEmpty())
                 .reduce((older, newer) -> newer);
+    }
+
+    /** Returns why {@code source} lacks the former owner's data, if it does. */
+    public Optional<String> describeUnrestored(BackupEntry source) {
+        return findUnrestoredPredecessor(source)
+                .map(last -> "The " + source.id().getKindName() + " " + source.id()
+                        + " is of a cluster that had adopted the repository without restoring all tables. "
+                        + last.describeSources());
     }
 
     /** Returns each table's newest restorable backup that is not from between an adoption and its restore, newest first. */

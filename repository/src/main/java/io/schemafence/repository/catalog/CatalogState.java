@@ -148,10 +148,8 @@ public record CatalogState(
         return listUnprotectedSeries().stream()
                 .filter(series -> !LossRules.mayPrecedeFormat4Loss(this, series))
                 .filter(series -> restores.values().stream()
-                        .filter(restore ->
-                                !restore.isCompleted() && restore.backupId().isPointOf(series.id()))
-                        .allMatch(restore ->
-                                new BackupHistory(this).areFinishedAfter(series.selection(), restore.lastUpdate())))
+                        .noneMatch(restore -> restore.backupId().isPointOf(series.id())
+                                && new BackupHistory(this).needsSource(restore, series.selection())))
                 .toList();
     }
 
@@ -308,7 +306,8 @@ public record CatalogState(
         backups.values().stream().filter(BackupEntry::isCommitted).forEach(backup -> ids.add(backup.id()));
         streamPins().forEach(pins -> ids.addAll(pins.backups()));
         restores.values().stream()
-                .filter(restore -> restore.isRunning() && !restore.backupId().isPoint())
+                .filter(restore -> restore.isRunning()
+                        && findSeriesOfPoint(restore.backupId()).isEmpty())
                 .forEach(restore -> ids.add(restore.backupId()));
         return ids;
     }

@@ -37,6 +37,12 @@ public record RecoveryState(List<Adoption> adoptions, List<RecordedLoss> losses,
                     + (pointId == null ? "" : ", and its recovery point " + pointId + " is newer");
         }
 
+        /** Returns whether {@code earlier} is of the former owner, and {@code later} of the adopting cluster. */
+        public boolean separatesSources(CatalogState state, BackupEntry earlier, BackupEntry later) {
+            long position = getFirstPosition(state);
+            return earlier.start().position() < position && later.start().position() >= position;
+        }
+
         /** Returns the lowest start position of a backup or point of the adopting cluster. */
         long getFirstPosition(CatalogState state) {
             return adoptedPosition != null

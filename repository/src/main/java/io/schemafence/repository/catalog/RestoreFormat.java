@@ -62,14 +62,19 @@ final class RestoreFormat {
                     .put("replaced_table_count", INTEGER, scope.replacedTableCount())
                     .put("replaced_tables", listOf(TEXT), scope.replacedTables())
                     .put("loads_all_tables", StoredType.BOOLEAN, scope.loadsAllTables() ? true : null)
-                    .put("request_sha256", TEXT, scope.requestSha256()),
+                    .put("request_sha256", TEXT, scope.requestSha256())
+                    .put(
+                            "renamed_targets",
+                            listOf(TEXT),
+                            scope.renamedTargets().isEmpty() ? null : scope.renamedTargets()),
             fields -> new RestoreScope(
                     fields.get("table_count", INTEGER),
                     fields.get("total_bytes", LONG),
                     fields.get("replaced_table_count", INTEGER),
                     fields.get("replaced_tables", listOf(TEXT)),
                     fields.getOrDefault("loads_all_tables", StoredType.BOOLEAN, false),
-                    fields.getOrNull("request_sha256", TEXT)));
+                    fields.getOrNull("request_sha256", TEXT),
+                    fields.getOrDefault("renamed_targets", listOf(TEXT), List.of())));
 
     private static final StoredType<RestoreProgress> PROGRESS = StoredType.ofObject(
             (progress, fields) -> fields.put("phase", PHASE, progress.phase())

@@ -53,7 +53,7 @@ public final class BackupVerifier {
                 recorder.recordDamage(
                         actor,
                         ReferencedObjects.ofKeys(Lists.transform(report.problems(), DamagedObject::key)),
-                        backup.id().isPoint() ? List.of(backup) : List.of());
+                        List.of(backup));
             } else if (backup.damage() != null && options.readsEverything()) {
                 VerifyOptions presenceCheck = new VerifyOptions(false, 100, Optional.empty());
                 recorder.clearRecoveredBackups(

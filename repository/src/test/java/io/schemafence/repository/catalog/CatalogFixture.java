@@ -71,7 +71,7 @@ public final class CatalogFixture {
         return id;
     }
 
-    public RestoreId startRestore(BackupId backupId) {
+    public RestoreId startRestore(BackupId backupId, String... renamedTargets) {
         RestoreId id = RestoreId.generate(Instant.EPOCH, idRandom);
         append(new RestoreEvents.RestoreStarted(
                 id,
@@ -79,7 +79,7 @@ public final class CatalogFixture {
                 CLUSTER,
                 MANAGER,
                 ByteString.copyFromUtf8("plan"),
-                new RestoreScope(1, 0, 0, List.of()),
+                new RestoreScope(1, 0, 0, List.of(), false, null, List.of(renamedTargets)),
                 RestoreProgress.createInitial(List.of(), List.of())));
         return id;
     }

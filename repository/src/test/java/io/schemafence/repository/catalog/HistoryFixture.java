@@ -2,11 +2,14 @@ package io.schemafence.repository.catalog;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
+import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.SessionId;
+import io.schemafence.protocol.id.WriterId;
 import io.schemafence.protocol.selection.TableSelection;
+import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 
 /** Builds a catalog of backups, one an hour. */
@@ -22,6 +26,7 @@ public final class HistoryFixture {
     private final CatalogFixture fixture = new CatalogFixture();
     private final Random random = new Random(1);
     private boolean rolesIncomplete;
+    private Optional<RootManifest> root = Optional.empty();
     private DataLosses losses = DataLosses.NONE;
     private Instant time = Instant.parse("2027-01-01T00:00:00Z");
     private final Catalog catalog =
@@ -51,14 +56,7 @@ public final class HistoryFixture {
         new RecoveryPoints(getStore())
                 .writePoint(
                         seriesId,
-                        new BackupEntry(
-                                id,
-                                parameters,
-                                header,
-                                header,
-                                createResult(ObjectKeys.createBackupKey(seriesId, "root"), Map.of()),
-                                null,
-                                null));
+                        new BackupEntry(id, parameters, header, header, createResult(seriesId, Map.of()), null, null));
         time = time.plusSeconds(30);
         return id;
     }
@@ -93,6 +91,11 @@ public final class HistoryFixture {
         this.rolesIncomplete = rolesIncomplete;
     }
 
+    /** Makes the following backups and points store {@code manifest}. */
+    public void setRoot(RootManifest manifest) {
+        root = Optional.of(manifest);
+    }
+
     /** Sets what the following backups report. */
     public void setLosses(DataLosses losses) {
         this.losses = losses;
@@ -111,9 +114,12 @@ public final class HistoryFixture {
         return addBackup(actor, selection, null, Map.of());
     }
 
-    private BackupResult createResult(String rootKey, Map<String, ReasonCode> unrestorable) {
+    private BackupResult createResult(WriterId writerId, Map<String, ReasonCode> unrestorable) {
         return new BackupResult(
-                BlobReference.newBuilder().setKey(rootKey).build(),
+                root.map(manifest -> RootManifests.write(getStore(), writerId, manifest))
+                        .orElseGet(() -> BlobReference.newBuilder()
+                                .setKey(ObjectKeys.createBackupKey(writerId, "root"))
+                                .build()),
                 unrestorable.isEmpty() ? BackupStatus.RESTORABLE : BackupStatus.INCOMPLETE,
                 new Epoch(7),
                 Coverage.ALL,
@@ -130,7 +136,7 @@ public final class HistoryFixture {
             String actor, TableSelection selection, ScheduleSlot slot, Map<String, ReasonCode> unrestorable) {
         BackupEvents.BackupStarted start = fixture.createStart(selection, CatalogFixture.CLUSTER, slot);
         catalog.append(actor, start);
-        BackupResult result = createResult(ObjectKeys.createBackupKey(start.id(), "root"), unrestorable);
+        BackupResult result = createResult(start.id(), unrestorable);
         Reason reason = unrestorable.values().stream()
                 .findFirst()
                 .map(code -> new Reason(code, "injected"))

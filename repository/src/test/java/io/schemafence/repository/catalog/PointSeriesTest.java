@@ -2,7 +2,6 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemafence.junit.ExpectedFailure;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
@@ -63,9 +62,8 @@ class PointSeriesTest {
 
     /** journal/failed-restore-loses-source-point.md */
     @Test
-    @ExpectedFailure("expirable series although no backup has examined the target")
     void sourceOfAFailedRestoreStaysWhileNoScheduleSelectsItsTarget() {
-        failRestoreOfPoint();
+        failRestoreOfPoint("scratch.orders");
         BackupEvents.BackupStarted start = fixture.createStart(
                 new TableSelection(List.of(), List.of("scratch.*")),
                 CatalogFixture.CLUSTER,
@@ -77,6 +75,11 @@ class PointSeriesTest {
         assertThat(state.listExpirableSeries())
                 .as("expirable series although no backup has examined the target")
                 .isEmpty();
+
+        RestoreId repeatedId = fixture.startRestore(pointId, "scratch.orders");
+        fixture.append(new RestoreEvents.RestoreEnded(
+                repeatedId, null, null, RestoreProgress.createInitial(List.of(), List.of()), true));
+        assertThat(fixture.getCatalog().read().listExpirableSeries()).hasSize(1);
     }
 
     @Test
@@ -108,11 +111,11 @@ class PointSeriesTest {
                 .containsExactly(bankId, shopId);
     }
 
-    private void failRestoreOfPoint() {
+    private void failRestoreOfPoint(String... renamedTargets) {
         BackupId backupId = fixture.takeBackup(TableSelection.ALL);
         fixture.append(new PointEvents.SeriesOpened(
                 seriesId, TableSelection.ALL, new Pins(List.of(backupId), List.of(), List.of())));
-        RestoreId restoreId = fixture.startRestore(pointId);
+        RestoreId restoreId = fixture.startRestore(pointId, renamedTargets);
         fixture.append(new RestoreEvents.RestoreEnded(
                 restoreId, null, CatalogFixture.REASON, RestoreProgress.createInitial(List.of(), List.of()), true));
     }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.backup.BackupResolver;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.retention.Retention;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -25,7 +25,7 @@ class RecoveryRulesTest {
         BackupId shop = history.addScheduled("shop", SHOP);
         BackupId billing = history.addScheduled("billing", BILLING);
         history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, shop, billing));
-        assertThat(resolveName("latest", BILLING).backup().id()).isEqualTo(billing);
+        assertThat(resolveName("latest", BILLING).source().id()).isEqualTo(billing);
 
         history.addRestore(billing);
         history.addRestore(history.addScheduled("shop", SHOP));
@@ -35,7 +35,7 @@ class RecoveryRulesTest {
 
         history.addRestore(shop);
         BackupId recovered = history.addScheduled("shop", SHOP);
-        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(recovered);
+        assertThat(resolveName("latest", SHOP).source().id()).isEqualTo(recovered);
     }
 
     @Test
@@ -56,7 +56,7 @@ class RecoveryRulesTest {
         BackupId former = history.addHourly(Map.of());
         BackupId point = history.addPoint(former);
         history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, List.of(former), point));
-        assertThat(resolveName("latest-point", SHOP).backup().id()).isEqualTo(point);
+        assertThat(resolveName("latest-point", SHOP).source().id()).isEqualTo(point);
         history.addPoint(history.addHourly(Map.of()));
 
         assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining(point.value());
@@ -125,7 +125,7 @@ class RecoveryRulesTest {
         BackupId next = history.addHourly(Map.of());
 
         assertThat(history.getState().holds()).doesNotContain(last);
-        assertThat(resolveName("latest", SHOP).backup().id()).isEqualTo(next);
+        assertThat(resolveName("latest", SHOP).source().id()).isEqualTo(next);
     }
 
     @Test
@@ -134,9 +134,9 @@ class RecoveryRulesTest {
         history.setLosses(new DataLosses(Map.of("loss", List.of("system_auth")), false));
         BackupId withoutRoles = history.addHourly(Map.of());
 
-        assertThat(resolveName("latest", TableSelection.ALL).backup().id()).isEqualTo(withoutRoles);
-        assertThatThrownBy(() -> BackupResolver.resolveBackup(
-                        history.getStore(), history.getState(), "latest", SHOP, true, source -> false))
+        assertThat(resolveName("latest", TableSelection.ALL).source().id()).isEqualTo(withoutRoles);
+        assertThatThrownBy(() -> new SourceResolver(history.getStore(), history.getState())
+                        .resolveTables("latest", SHOP, true, source -> false))
                 .hasMessageContaining(last.value());
     }
 
@@ -147,11 +147,11 @@ class RecoveryRulesTest {
         history.setLosses(new DataLosses(Map.of(), true));
         BackupId uncheckedPoint = history.addPoint(last);
         assertThatThrownBy(() -> resolveName("latest-point", SHOP)).hasMessageContaining(checkedPoint.value());
-        assertThat(resolveName(uncheckedPoint.value(), SHOP).backup().id()).isEqualTo(uncheckedPoint);
+        assertThat(resolveName(uncheckedPoint.value(), SHOP).source().id()).isEqualTo(uncheckedPoint);
 
         history.setLosses(DataLosses.NONE);
         BackupId nextPoint = history.addPoint(last);
-        assertThat(resolveName("latest-point", SHOP).backup().id()).isEqualTo(nextPoint);
+        assertThat(resolveName("latest-point", SHOP).source().id()).isEqualTo(nextPoint);
     }
 
     @Test
@@ -161,7 +161,7 @@ class RecoveryRulesTest {
         BackupId unchecked = history.addHourly(Map.of());
 
         assertThatThrownBy(() -> resolveName("latest", SHOP)).hasMessageContaining("checked backup is " + checked);
-        assertThat(resolveName(unchecked.value(), SHOP).backup().id()).isEqualTo(unchecked);
+        assertThat(resolveName(unchecked.value(), SHOP).source().id()).isEqualTo(unchecked);
     }
 
     @Test
@@ -172,10 +172,10 @@ class RecoveryRulesTest {
 
         assertThat(CatalogFixture.openCatalog(history.getStore()).read()).isEqualTo(history.getState());
         Map.of("latest", backup, "latest-point", point).forEach((name, expectedId) -> {
-            assertThat(resolveName(name, SHOP).backup().id()).isEqualTo(expectedId);
+            assertThat(resolveName(name, SHOP).source().id()).isEqualTo(expectedId);
             assertThatThrownBy(() -> resolveName(name, BILLING)).hasMessageContaining("had been checked");
-            assertThatThrownBy(() -> BackupResolver.resolveBackup(
-                            history.getStore(), history.getState(), name, SHOP, true, source -> false))
+            assertThatThrownBy(() -> new SourceResolver(history.getStore(), history.getState())
+                            .resolveTables(name, SHOP, true, source -> false))
                     .hasMessageContaining("had been checked");
         });
     }
@@ -231,7 +231,7 @@ class RecoveryRulesTest {
         return Retention.selectExpired(history.getState(), new RetentionPolicy(1, 0, 0, 0, 0, ZoneOffset.UTC));
     }
 
-    private ResolvedBackup resolveName(String name, TableSelection selection) {
-        return BackupResolver.resolveBackup(history.getStore(), history.getState(), name, selection);
+    private ResolvedSource resolveName(String name, TableSelection selection) {
+        return new SourceResolver(history.getStore(), history.getState()).resolveTables(name, selection);
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.backup.PointResolver;
-import io.schemafence.repository.backup.ResolvedBackup;
+import io.schemafence.repository.backup.ResolvedSource;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreErrorKind;
@@ -58,10 +58,10 @@ class UnrecordedDamageTest {
         history.getStore().delete(List.of(key));
         history.getStore().createIfAbsent(key, new byte[] {'{'});
 
-        ResolvedBackup resolved = PointResolver.findPoint(history.getStore(), history.getState(), "latest-point")
-                .orElseThrow();
+        ResolvedSource resolved =
+                new SourceResolver(history.getStore(), history.getState()).resolveRestorable("latest-point");
 
-        assertThat(resolved.backup().id()).isEqualTo(olderId);
+        assertThat(resolved.source().id()).isEqualTo(olderId);
         assertThat(resolved.warnings()).singleElement().asString().contains(newerId.value(), "damaged");
     }
 }

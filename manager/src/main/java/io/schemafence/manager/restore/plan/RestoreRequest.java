@@ -5,8 +5,7 @@ import com.google.common.hash.Hashing;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.protocol.selection.TableSelection;
-import io.schemafence.repository.backup.BackupViews;
-import io.schemafence.repository.backup.PointResolver;
+import io.schemafence.repository.backup.SourceName;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -46,9 +45,7 @@ public record RestoreRequest(
     private static final Pattern RENAME = Pattern.compile("\\w+=\\w+|\\w+\\.\\w+=\\w+\\.\\w+");
 
     public RestoreRequest {
-        if (!backup.equals(BackupViews.LATEST) && !PointResolver.isPointName(backup)) {
-            backup = BackupId.parse(backup).value();
-        }
+        backup = SourceName.parse(backup).toString();
         TableSelection selection = new TableSelection(includes, excludes);
         includes = selection.includes();
         excludes = selection.excludes();
@@ -90,7 +87,8 @@ public record RestoreRequest(
     public Set<String> computeEquivalentSha256s(BackupId backupId) {
         Set<RestoreOption> neutral = Set.of(RestoreOption.READ_ONLY, RestoreOption.NO_BULK_SCHEMA, RestoreOption.ROLES);
         Set<String> hashes = new HashSet<>();
-        for (String name : List.of(backupId.value(), BackupViews.LATEST, PointResolver.LATEST_POINT)) {
+        for (String name : List.of(
+                backupId.value(), SourceName.Alias.LATEST.toString(), SourceName.Alias.LATEST_POINT.toString())) {
             // A request without allow_incomplete has left only complete data, so one with it can continue that.
             for (Set<RestoreOption> varied : Sets.powerSet(
                     Sets.union(neutral, Sets.intersection(options, Set.of(RestoreOption.ALLOW_INCOMPLETE))))) {

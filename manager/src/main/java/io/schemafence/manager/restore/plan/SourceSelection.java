@@ -170,8 +170,8 @@ public final class SourceSelection {
         if (skippedNames.isEmpty()) {
             return;
         }
-        String description = (source.id().isPoint() ? "Recovery point " : "Backup ") + source.id()
-                + " omits the tables " + skippedNames;
+        String description =
+                "The " + source.id().getKindName() + " " + source.id() + " omits the tables " + skippedNames;
         if (tables.isEmpty()) {
             findings.addProblem(description + "; restore them from a backup or another point");
         } else if (request.hasOption(RestoreOption.ALLOW_INCOMPLETE)) {

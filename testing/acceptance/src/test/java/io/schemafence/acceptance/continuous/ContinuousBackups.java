@@ -31,7 +31,7 @@ import io.schemafence.protocol.tls.MutualTls;
 import io.schemafence.protocol.tls.TlsFiles;
 import io.schemafence.repository.Repository;
 import io.schemafence.repository.RepositorySettings;
-import io.schemafence.repository.backup.BackupResolver;
+import io.schemafence.repository.backup.SourceResolver;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.NodeManifests;
@@ -252,8 +252,9 @@ public final class ContinuousBackups {
     }
 
     static List<SavedNode> readNodes(Repository repository, String backupId) {
-        BlobReference root = BackupResolver.resolveNewest(
-                        repository.getStore(), repository.getCatalog().read(), backupId)
+        BlobReference root = new SourceResolver(
+                        repository.getStore(), repository.getCatalog().read())
+                .resolveNewest(backupId)
                 .requireResult()
                 .rootManifest();
         return RootManifests.read(repository.getStore(), root).getNodesList();

@@ -195,7 +195,20 @@ class RecoveryPointIT {
                         .toString())
                 .contains(pointId);
 
-        target.runJson("restore", "latest-point", "--allow-incomplete", "--roles");
+        assertThat(target.runJson("restore", pointId, "--allow-incomplete", "--dry-run")
+                        .findValuesAsText("target"))
+                .contains("scratch.notes")
+                .doesNotContain(BLOBS);
+
+        CommandResult restore =
+                target.runCli("restore", "latest-point", "--roles", "--json").requireSuccess();
+
+        assertThat(restore.parseJson().path("backup_id").asText()).isEqualTo(pointId);
+        String olderId = restore.parseJson().at("/older_parts/0/backup_id").asText();
+        assertThat(restore.stderr()).containsPattern(BLOBS + ": as of .* " + olderId);
+        assertThat(target.executeCql("SELECT k FROM " + BLOBS))
+                .map(row -> row.getInt(0))
+                .containsExactly(0);
 
         Instant time = Instant.parse(window.path("latest").asText());
         List<Row> rows = target.executeCql("SELECT k, v FROM shop.orders").all();
@@ -216,7 +229,7 @@ class RecoveryPointIT {
                 .containsExactly("counters", "late", "orders");
         assertThat(target.executeCql("SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'scratch'"))
                 .map(row -> row.getString(0))
-                .containsExactly("notes");
+                .containsExactly("blobs", "notes");
         assertThat(target.executeCql("SELECT n FROM " + COUNTERS))
                 .map(row -> row.getLong(0))
                 .containsExactly(8L);
@@ -228,7 +241,10 @@ class RecoveryPointIT {
     @Test
     @Order(3)
     void replacementLeavesAnOmittedTableAlone() {
-        target.runJson("restore", backupId, "--include", BLOBS);
+        target.runJson("restore", "latest-point", "--include", BLOBS, "--rename", BLOBS + "=scratch.copy");
+        assertThat(target.executeCql("SELECT k FROM scratch.copy"))
+                .map(row -> row.getInt(0))
+                .containsExactly(0);
         target.executeCql("INSERT INTO shop.late (k) VALUES (2)");
 
         target.runJson(

@@ -45,6 +45,7 @@ class ErrorRemediesIT {
         assertThat(readReason("restore", "latest", "--include", "shop.dropped", "--json"))
                 .contains("matches no table", "schemafence list --table shop.dropped");
         assertThat(cluster.runJson("list", "--table", "shop.dropped").findValuesAsText("id"))
+                .filteredOn(id -> !id.startsWith("point-"))
                 .endsWith(backupId);
     }
 

@@ -70,6 +70,7 @@ class OperatorIT {
         String recreated = takeBackup();
 
         assertThat(cluster.runJson("list", "--table", "shop.orders").findValuesAsText("id"))
+                .filteredOn(id -> !id.startsWith("point-"))
                 .containsExactly(created, unchanged, altered, recreated);
         assertThat(cluster.runCli("list", "--table", "shop.orders").stdout())
                 .containsPattern(altered + ".*altered")

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -177,6 +178,26 @@ class DataLossIT {
         } finally {
             cluster.executeDdl("DROP KEYSPACE billing");
         }
+    }
+
+    @Test
+    void historyOfADroppedTableNamesItsLastPoint() {
+        operator.createTables("history", "orders");
+        operator.takeBackup();
+        operator.createTables("history", "recent");
+        operator.awaitNewPoint();
+        cluster.executeDdl("DROP TABLE history.orders", "DROP TABLE history.recent");
+        cluster.runJson("hold", operator.awaitNewPoint());
+
+        List<String> ids = cluster.runJson("list", "--table", "history.recent").findValuesAsText("id");
+        assertThat(ids).singleElement().asString().startsWith("point-");
+        assertThat(cluster.runJson("restore", "latest", "--include", "history.orders", "--dry-run")
+                        .path("warnings")
+                        .toString())
+                .contains("lacks a selected table")
+                .doesNotContain("point-2");
+        cluster.runJson("restore", ids.get(0), "--include", "history.recent");
+        assertThat(operator.readRows("history.recent")).containsExactly(1);
     }
 
     /** Another boot ID in the plugin's record stands for a power loss. A keyspace is dropped and backed up while the node is down. */

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class BackupResolverTest {
+class SourceResolverTest {
     private static final TableSelection ORDERS = new TableSelection(List.of("shop.orders"), List.of());
     private static final TableSelection WITHOUT_ORDERS = new TableSelection(List.of(), List.of("shop.orders"));
 
@@ -27,12 +27,15 @@ class BackupResolverTest {
         BackupId partial = history.addHourly(Map.of("shop.orders", ReasonCode.HEADER_MISMATCH));
 
         assertThat(resolveLatest(WITHOUT_ORDERS))
-                .isEqualTo(new ResolvedBackup(history.getState().getBackup(partial), List.of()));
+                .isEqualTo(new ResolvedSource(history.getState().getBackup(partial), List.of()));
         assertPassesOver(resolveLatest(ORDERS), partial);
         assertThatThrownBy(() -> resolveLatest(TableSelection.ALL))
                 .hasMessageContainingAll(whole.value(), partial.value(), "--exclude 'shop.orders'");
-        assertPassesOver(BackupResolver.resolveRestorable(history.getState(), "latest"), partial);
-        assertThat(BackupResolver.resolveNewest(history.getState(), "latest").id())
+        assertPassesOver(
+                new SourceResolver(history.getStore(), history.getState()).resolveRestorable("latest"), partial);
+        assertThat(new SourceResolver(history.getStore(), history.getState())
+                        .resolveNewest("latest")
+                        .id())
                 .isEqualTo(partial);
     }
 
@@ -50,8 +53,9 @@ class BackupResolverTest {
         BackupId narrowed = history.addScheduled("hourly", WITHOUT_ORDERS);
         assertThatThrownBy(() -> resolveLatest(TableSelection.ALL))
                 .hasMessageContainingAll(whole.value(), narrowed.value());
-        assertThat(BackupResolver.resolveRestorable(history.getState(), "latest")
-                        .backup()
+        assertThat(new SourceResolver(history.getStore(), history.getState())
+                        .resolveRestorable("latest")
+                        .source()
                         .id())
                 .isEqualTo(narrowed);
     }
@@ -59,43 +63,44 @@ class BackupResolverTest {
     @Test
     void safetyBackupIsNeverLatest() {
         history.addManual(RestoreId.generate().value(), ORDERS);
-        assertThat(resolveLatest(ORDERS).backup().id()).isEqualTo(whole);
+        assertThat(resolveLatest(ORDERS).source().id()).isEqualTo(whole);
     }
 
     @Test
     void backupBetweenAnAdoptionAndTheRestoreIsRefusedUntilTheFormerOneIsReleased() {
         history.appendEvent(new OwnershipEvents.RepositoryAdopted(CatalogFixture.CLUSTER, whole));
-        assertThat(resolveLatest(TableSelection.ALL).backup().id()).isEqualTo(whole);
+        assertThat(resolveLatest(TableSelection.ALL).source().id()).isEqualTo(whole);
 
         BackupId empty = history.addHourly(Map.of());
         assertThatThrownBy(() -> resolveLatest(ORDERS)).hasMessageContainingAll(whole.value(), empty.value());
-        assertThat(BackupResolver.resolveRestorable(history.getState(), "latest")
+        assertThat(new SourceResolver(history.getStore(), history.getState())
+                        .resolveRestorable("latest")
                         .warnings())
                 .singleElement()
                 .asString()
                 .contains(whole.value());
 
         history.appendEvent(new RetentionEvents.HoldChanged(whole, false));
-        assertThat(resolveLatest(TableSelection.ALL).backup().id()).isEqualTo(empty);
+        assertThat(resolveLatest(TableSelection.ALL).source().id()).isEqualTo(empty);
     }
 
     @Test
     void releaseOfLatestIsRefusedWhileOnlyAnOlderBackupIsHeld() {
         history.appendEvent(new RetentionEvents.HoldChanged(whole, true));
-        BackupResolver.checkReleaseOfLatest(history.getState(), whole);
+        SourceResolver.checkReleaseOfLatest(history.getState(), whole);
 
         BackupId newer = history.addHourly(Map.of());
 
-        assertThatThrownBy(() -> BackupResolver.checkReleaseOfLatest(history.getState(), newer))
+        assertThatThrownBy(() -> SourceResolver.checkReleaseOfLatest(history.getState(), newer))
                 .hasMessageContainingAll(newer + ", which is not held", "Held: " + whole);
     }
 
-    private void assertPassesOver(ResolvedBackup resolved, BackupId newer) {
-        assertThat(resolved.backup().id()).isEqualTo(whole);
+    private void assertPassesOver(ResolvedSource resolved, BackupId newer) {
+        assertThat(resolved.source().id()).isEqualTo(whole);
         assertThat(resolved.warnings()).singleElement().asString().contains(newer.value());
     }
 
-    private ResolvedBackup resolveLatest(TableSelection selection) {
-        return BackupResolver.resolveBackup(history.getState(), "latest", selection);
+    private ResolvedSource resolveLatest(TableSelection selection) {
+        return new SourceResolver(history.getStore(), history.getState()).resolveTables("latest", selection);
     }
 }
