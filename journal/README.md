@@ -92,6 +92,8 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Encryption as a store wrapper](encryption.md)
 - [Telling the owner from its clones](ownership.md)
 - [Backups that follow a disaster](recovery.md)
+- [One recorded rule for a loss of data](loss-rule.md)
+- [One resolver for backups and recovery points](one-resolver.md)
 
 ### Restores
 

@@ -43,10 +43,9 @@ shortly before an unrelated loss of its node is named too.
 
 **Tests.** `LossCheckTest.lossOfAllReplicasOutlastsADropBeforeTheirPluginsAreAttached` and `dropAfterRecordedLossesOfBothReplicasIsNoLoss`.
 
-## Still open
+## A missing node, and a keyspace that was created again
 
-The first backup after the drop decides. It finds nothing if it lacks the node, or if no point has reported the loss and the node has replaced the one in the last backup.
-`LossCheckTest.lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing` is expected to fail.
+The first backup after the drop decided. It found nothing if it lacked the node, or had only its replacement. An independent tester also created the keyspace again before a manager saw the loss:
+`restore latest` had 0 of 200 rows, since the fix above looked only at names. [One rule over the previous source's table IDs](loss-rule.md) replaced all three fixes of the manager.
 
-An independent tester of the last fix also created the keyspace again before a manager saw the loss. `restore latest` then had 0 of 200 rows, as before that fix, which looks only at names that are no longer live.
-A fix needs the table IDs of the last backup, and was not tried. `LossCheckTest.lossOfAllReplicasOutlastsADropAndACreationWithoutGaps` is expected to fail.
+**Tests.** `LossCheckTest.lossOutlastsTheDropOfItsKeyspaceWhileItsNodeIsMissing`, `lossOutlastsTheReplacementOfItsNodeAndTheDropOfItsKeyspace` and `lossOfAllReplicasOutlastsADropAndACreationWithoutGaps`.

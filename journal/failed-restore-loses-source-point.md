@@ -14,6 +14,6 @@ because that reason can hide the mark. The rule applies to new expiries only, so
 
 **Test.** `PointSeriesTest.sourceOfAFailedRestoreStaysUntilABackupHasNoUnfinishedTable`.
 
-**Still open.** An independent tester of stores and retention renamed a keyspace into one that every schedule excludes. The next scheduled backup had no unfinished table,
-so the source point expired with the window. The catalog does not record a restore's targets. Waiting for a backup of all tables was considered, and not built:
-a cluster whose schedules exclude anything would keep that point's series for ever. `PointSeriesTest.sourceOfAFailedRestoreStaysWhileNoScheduleSelectsItsTarget` is expected to fail.
+**A renamed target.** An independent tester of stores and retention renamed a keyspace into one that every schedule excludes. The next scheduled backup had no unfinished table,
+so the source point expired with the window. A restore's record now names its renamed targets, and its source, a point or a backup, stays until a backup has examined them or another restore has filled them.
+Waiting for a backup of all tables was rejected: a cluster whose schedules exclude anything would keep the series of every failed restore. The test is `PointSeriesTest.sourceOfAFailedRestoreStaysWhileNoScheduleSelectsItsTarget`.

@@ -11,6 +11,5 @@
 
 **Cost.** The adoption's point is older for intact keyspaces too; restore those from the newest one by its ID. While a node does not answer, `status` reads the newest point.
 
-**Still open.** A replacement cluster's page offers the newest point by its ID, before and after the adoption, since its `status` has no `data_lost`. After a loss that a backup has recorded,
-`recovery_pending` names the newest point, and only `data_lost` the last one with the rows. No fix was tried: a recorded loss can stay unreleased for weeks, and an adoption names one point for all keyspaces.
-`RecoveryRulesTest.recoverySourceIsTheLastPointBeforeARecordedLoss` is expected to fail; the page has no test.
+**Replaced.** A replacement cluster's page still offered the newest point, and so did `recovery_pending` after a recorded loss. Since [points record a loss themselves](loss-rule.md), none is unrecorded,
+and the searches above are gone. `status` shows the record on any cluster, and the remedy names a source for each keyspace (`RecoveryProblemsTest`). The tests above are now in `LossRecorderTest`.
