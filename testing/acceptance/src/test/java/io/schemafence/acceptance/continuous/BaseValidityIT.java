@@ -22,10 +22,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Rows that a base and the log would hide or lack. Renewals are paused, so only backups store bases. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BaseValidityIT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
@@ -41,7 +45,7 @@ class BaseValidityIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2).rackCount(1)
                 .cmsCount(1)
                 .continuous(true)
                 .putConfig(ClusterSettings.WINDOW_KEY, "24h")
@@ -52,8 +56,9 @@ class BaseValidityIT {
         flushStatement("kept", DELETION, PURGEABLE_AGE);
         flushStatement("repaired", DELETION, PURGEABLE_AGE);
         cluster.getNode(2).blockVerbs("MUTATION_REQ");
-        cluster.executeOnNode(
-                1, ConsistencyLevel.ONE, "INSERT INTO shop.repaired (id, amount) VALUES (2, 2) USING TIMESTAMP 1000");
+        IntStream.range(10, 50)
+                .forEach(id -> cluster.executeOnNode(
+                        1, ConsistencyLevel.ONE, "INSERT INTO shop.repaired (id, amount) VALUES (?, 2) USING TIMESTAMP 1000", id));
         flushTable("repaired");
         keptFlushTime = Instant.now();
         takeBackup(cluster);
@@ -124,8 +129,10 @@ class BaseValidityIT {
         assertRestoresTable(cluster, backupId, "shop.kept");
     }
 
+    /** Runs last, because it adds a node. */
     @Test
-    void repairOfARowThatIsOlderThanAPurgedTombstoneKeepsTheBasesOfAllNodes() {
+    @Order(Integer.MAX_VALUE)
+    void repairAndBootstrapOfRowsThatAreOlderThanAPurgedTombstoneKeepTheBasesOfAllNodes() {
         Polling.waitUntil("the row is no recent write", () -> Instant.now().isAfter(keptFlushTime.plus(WRITE_MARGIN)));
         cluster.executeDdl("ALTER TABLE shop.repaired WITH gc_grace_seconds = 864001");
         takeBackup(cluster, "--require-all-replicas");
@@ -139,6 +146,18 @@ class BaseValidityIT {
         assertThat(ContinuousBackups.readTable(cluster, backupId, "shop.repaired"))
                 .anyMatch(stored -> stored.base().orElseThrow().getAddedSstableCount() > 0);
         assertRestoresTable(cluster, backupId, "shop.repaired");
+
+        CassandraNode joined = cluster.addNode(
+                cluster.describeNode(3).putYaml("auto_bootstrap", true).build());
+        cluster.getAgent(3).start();
+        joined.start();
+        cluster.awaitConnectivity();
+        String joinedId = takeBackup(cluster, "--require-all-replicas");
+
+        assertThat(ContinuousBackups.readTable(cluster, joinedId, "shop.repaired"))
+                .filteredOn(stored -> stored.base().isPresent())
+                .hasSizeGreaterThanOrEqualTo(2);
+        assertRestoresTable(cluster, joinedId, "shop.repaired");
     }
 
     /** The cleanup removes the rows of ranges that the node has again, from a base that is newer than their return. */
