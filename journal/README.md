@@ -57,6 +57,8 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [A cut that examines only the tables that differ](slot-scan.md)
 - [Bases and the agent's side of a cut](bases.md)
 - [Streamed and imported SSTables join the base](added-sstables.md)
+- [Counters, views and a low `gc_grace_seconds` use the log](counter-tables.md)
+- [Cleanup, rewrites and repairs keep the bases](cleanup-keeps-bases.md)
 - [Keeping bases on time](base-deadlines.md)
 - [A cut costs a step for each segment, not for each file](segment-totals.md)
 - [Recovery points](recovery-points.md)

@@ -45,7 +45,8 @@ class BaseValidityIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2).rackCount(1)
+        cluster = FIXTURE.startCluster(settings -> settings.nodeCount(2)
+                .rackCount(1)
                 .cmsCount(1)
                 .continuous(true)
                 .putConfig(ClusterSettings.WINDOW_KEY, "24h")
@@ -58,7 +59,10 @@ class BaseValidityIT {
         cluster.getNode(2).blockVerbs("MUTATION_REQ");
         IntStream.range(10, 50)
                 .forEach(id -> cluster.executeOnNode(
-                        1, ConsistencyLevel.ONE, "INSERT INTO shop.repaired (id, amount) VALUES (?, 2) USING TIMESTAMP 1000", id));
+                        1,
+                        ConsistencyLevel.ONE,
+                        "INSERT INTO shop.repaired (id, amount) VALUES (?, 2) USING TIMESTAMP 1000",
+                        id));
         flushTable("repaired");
         keptFlushTime = Instant.now();
         takeBackup(cluster);
