@@ -132,6 +132,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Where the time went at full size, at 6981cac](full-size-0.3.0.md)
 - [One node of the customer's size, at 6981cac](large-node-0.3.0.md)
 - [Where the time goes after the redesign, on one machine](one-machine-rehearsal.md)
+- [The main job and its restore at full size](full-size.md)
 - [Large rings: how they are built, and what they found](large-rings.md)
 - [Measuring continuous backup](continuous-measurements.md)
 - [The manager's own time](manager-scaling.md)

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads every row of a restored cluster and compares it with the acknowledged writes. Uses no product code. */
 public final class RowChecker {
@@ -67,8 +68,12 @@ public final class RowChecker {
         try {
             List<CompletableFuture<Long>> scans = IntStream.range(0, dataset.tableCount())
                     .filter(filter::test)
-                    .mapToObj(index -> CompletableFuture.supplyAsync(
-                            () -> scanTable(client, index, qualifiedNames.apply(index), checksByStreamId), executor))
+                    .boxed()
+                    .flatMap(index -> listTokenConditions(index)
+                            .map(condition -> CompletableFuture.supplyAsync(
+                                    () -> scanRange(
+                                            client, index, qualifiedNames.apply(index), condition, checksByStreamId),
+                                    executor)))
                     .toList();
             long rowCount = scans.stream().mapToLong(CompletableFuture::join).sum();
             checksByStreamId.values().forEach(check -> check.checkCompleteness(filter));
@@ -79,10 +84,23 @@ public final class RowChecker {
         }
     }
 
-    private long scanTable(
-            RowClient client, int tableIndex, String qualifiedName, Map<Integer, StreamCheck> checksByStreamId) {
+    /** Table sizes follow a Zipf distribution, so the first tables are scanned in several token ranges at once. */
+    private static Stream<String> listTokenConditions(int tableIndex) {
+        int rangeCount = Math.max(1, SCAN_CONCURRENCY / (tableIndex + 1));
+        long rangeLength = Long.divideUnsigned(-1, rangeCount);
+        return IntStream.range(0, rangeCount)
+                .mapToObj(index -> "token(key) > " + (Long.MIN_VALUE + index * rangeLength) + " AND token(key) <= "
+                        + (index == rangeCount - 1 ? Long.MAX_VALUE : Long.MIN_VALUE + (index + 1) * rangeLength));
+    }
+
+    private long scanRange(
+            RowClient client,
+            int tableIndex,
+            String qualifiedName,
+            String condition,
+            Map<Integer, StreamCheck> checksByStreamId) {
         LongAdder rowCount = new LongAdder();
-        client.scanRows("SELECT " + StoredRow.SELECTORS + " FROM " + qualifiedName, result -> {
+        client.scanRows("SELECT " + StoredRow.SELECTORS + " FROM " + qualifiedName + " WHERE " + condition, result -> {
             StoredRow row = StoredRow.fromRow(result);
             StreamCheck check = checksByStreamId.get(row.streamId());
             if (check == null) {
