@@ -91,7 +91,7 @@ public final class LossRecorder {
                 .findFirst();
         Optional<BackupEntry> previous =
                 Stream.concat(backup.stream(), point.stream()).max(Sources.OLDEST_FIRST);
-        return new Comparison(state, root, idsByHost, previous, point).createReport();
+        return new Comparison(state, root, idsByHost, previous, point).createReport(endPosition);
     }
 
     /** Appends one record for the losses of {@code report}, unless the catalog has them or no source has their keyspaces. */
@@ -188,7 +188,7 @@ public final class LossRecorder {
             previous.ifPresent(source -> sources.put(source.id(), previous));
         }
 
-        Report createReport() {
+        Report createReport(long endPosition) {
             List<Baseline> lost = new ArrayList<>();
             List<Baseline> undecided = new ArrayList<>();
             Set<String> unchecked = new TreeSet<>();
@@ -199,7 +199,7 @@ public final class LossRecorder {
                     .forEach(hostId -> previous.map(
                                     source -> getLosses(source).idsByHost().get(hostId))
                             .ifPresent(ids -> accountedIds.put(hostId, ids)));
-            for (Baseline baseline : listBaselines()) {
+            for (Baseline baseline : listBaselines(endPosition)) {
                 LossCheck check = new LossCheck(root, collectKnownIds(baseline), findRoot(baseline.sourceId()));
                 Map<RangeIntegrity, List<String>> keyspacesByResult = baseline.keyspaces().stream()
                         .collect(Collectors.groupingBy(
@@ -228,11 +228,12 @@ public final class LossRecorder {
         }
 
         /** Returns the baseline of each present keyspace, and of each that the previous source had or left undecided. */
-        private List<Baseline> listBaselines() {
+        private List<Baseline> listBaselines(long endPosition) {
             Set<String> keyspaces = new TreeSet<>(LossCheck.listKeyspaces(root));
             if (previous.isEmpty()) {
+                // The first backup is its own baseline.
                 BackupId id = BackupId.parse(root.getBackupId());
-                return List.of(new Baseline(id, 0, null, idsByHost, List.copyOf(keyspaces)));
+                return List.of(new Baseline(id, endPosition, null, idsByHost, List.copyOf(keyspaces)));
             }
             BackupEntry source = previous.get();
             findRoot(source.id()).ifPresent(earlier -> keyspaces.addAll(LossCheck.listKeyspaces(earlier)));

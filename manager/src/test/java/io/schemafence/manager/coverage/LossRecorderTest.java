@@ -219,6 +219,16 @@ class LossRecorderTest {
     }
 
     @Test
+    void uncheckedFirstBackupIsHeldAfterALoss() {
+        history.root.getNodesBuilder(0).setDiskUnchecked(true);
+        BackupId first = history.commitBackup();
+        history.renewLossId(0).setDiskUnchecked(false);
+        history.commitBackup();
+
+        assertThat(history.getState().holds()).containsExactly(first);
+    }
+
+    @Test
     void lossOutlastsItsNodeAndPartialBackupsOfOtherKeyspaces() {
         history.commitBackup();
         BackupId last = history.commitBackup("tester", LossHistory.selectKeyspace("single"));

@@ -82,7 +82,9 @@ public record BackupEntry(
     }
 
     public boolean mayRestoreKeyspace(String keyspace) {
-        return getRestorableTables().mayOverlap(TableSet.of(keyspace + ".*"));
+        TableSet tables = TableSet.of(keyspace + ".*");
+        return getRestorableTables().mayOverlap(tables)
+                && parameters.selection().listParts().stream().map(TableSet::of).anyMatch(tables::mayOverlap);
     }
 
     public boolean hasRestorableTables() {
