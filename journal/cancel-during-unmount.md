@@ -11,6 +11,6 @@ read-only restore no longer reads the catalog. As in any outage, the cancellatio
 
 **Test.** `PeerRestoreIT.readOnlyRestoreIsShownAndCancelledWhileTheDirectoryIsUnmounted`.
 
-**Still open.** An independent tester of the fix found that another manager answers 503 meanwhile, because `RestoreRoutes` asks its peers only after `not_found`, not after a store error.
-The command tries each manager, and is not affected. No fix was attempted. The suggested one is to ask the peers after a store error too, and to answer 503 only if none has the restore.
-`ApiServerTest.restoreOfAPeerIsShownAndCancelledWhileTheDirectoryIsUnmounted` is expected to fail.
+**Other managers** answered 503 meanwhile, because `RestoreRoutes` asked its peers only after `not_found`. It now asks them after a store error too, unless its cached catalog
+has the restore: the peers include the manager itself, so a cancellation that the store refuses would be forwarded without end.
+`ApiServerTest.restoreOfAPeerIsShownAndCancelledWhileTheDirectoryIsUnmounted` shows it.

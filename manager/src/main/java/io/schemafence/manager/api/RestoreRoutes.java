@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import io.schemafence.store.StoreException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -155,18 +156,32 @@ final class RestoreRoutes {
             return restores.awaitRestore(id, waitTimeout);
         } catch (CatalogRefusalException e) {
             return forwardIfNotFound(e, () -> peers.findRestore(id, waitTimeout, token));
+        } catch (StoreException e) {
+            return forwardIfUncached(id, e, () -> peers.findRestore(id, waitTimeout, token));
         }
     }
 
     private Object cancelRestore(ApiRequest request) throws InterruptedException, ExecutionException {
         RestoreId id = RestoreId.parse(request.getId());
+        String token = Authorizer.findToken(request.context()).orElseThrow();
         try {
             return Cancellations.awaitCancellation(id.value(), () -> restores.cancelRestore(id, request.actor()));
         } catch (CatalogRefusalException e) {
-            return forwardIfNotFound(
-                    e,
-                    () -> peers.cancelRestore(
-                            id, Authorizer.findToken(request.context()).orElseThrow()));
+            return forwardIfNotFound(e, () -> peers.cancelRestore(id, token));
+        } catch (StoreException e) {
+            return forwardIfUncached(id, e, () -> peers.cancelRestore(id, token));
+        }
+    }
+
+    /** Another manager can run a read-only restore while the store fails. One that the catalog has needs the store there too. */
+    private JsonNode forwardIfUncached(RestoreId id, StoreException failure, Supplier<Optional<JsonNode>> peerCall) {
+        if (repository.getCatalog().getCachedState().findRestore(id).isPresent()) {
+            throw failure;
+        }
+        try {
+            return peerCall.get().orElseThrow(() -> failure);
+        } catch (ApiException e) {
+            throw e.getHttpStatus() == HttpStatus.SERVICE_UNAVAILABLE.getCode() ? failure : e;
         }
     }
 

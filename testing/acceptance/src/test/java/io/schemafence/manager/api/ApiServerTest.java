@@ -321,7 +321,6 @@ class ApiServerTest {
 
     /** journal/cancel-during-unmount.md */
     @Test
-    @ExpectedFailure("HTTP statuses while the directory is unmounted")
     void restoreOfAPeerIsShownAndCancelledWhileTheDirectoryIsUnmounted() throws IOException {
         // No background task can create the repository again through a dangling link.
         Path volume = Files.createDirectory(directory.resolve("volume"));
