@@ -1,6 +1,5 @@
 package io.schemafence.manager.api;
 
-import io.schemafence.store.StoreException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Refusal;
 import io.schemafence.repository.verify.CopyScanner;
+import io.schemafence.store.StoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
