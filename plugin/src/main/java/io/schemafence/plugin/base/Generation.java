@@ -3,9 +3,7 @@ package io.schemafence.plugin.base;
 import io.schemafence.protocol.log.FallbackCause;
 import io.schemafence.protocol.log.SealedTable;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -21,8 +19,6 @@ final class Generation {
     private volatile boolean mayHaveUnloggedStream;
     private volatile boolean hasViews;
     private volatile boolean hasViewStream;
-    private volatile OptionalLong cleanupNanos = OptionalLong.empty();
-    private volatile long cleanupMillis;
     private volatile boolean ended;
 
     private Generation(boolean mayHaveUnloggedStream) {
@@ -45,20 +41,12 @@ final class Generation {
         }
         Generation resumed = new Generation(sealed.getGeneration(), false);
         resumed.rejoinedCount = sealed.getUnstoredAdditionCount();
-        if (sealed.hasCleanupMillis()) {
-            long ageMillis = Math.max(0, System.currentTimeMillis() - sealed.getCleanupMillis());
-            resumed.cleanupNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
-            resumed.cleanupMillis = sealed.getCleanupMillis();
-        }
         return resumed;
     }
 
     /** The result has no generation if that can have no base yet. */
     SealedTable.Builder sealGeneration(Function<SSTableReader, String> getName) {
         SealedTable.Builder sealed = SealedTable.newBuilder();
-        if (hasCleanup()) {
-            sealed.setCleanupMillis(cleanupMillis);
-        }
         if (!mayHaveUnloggedStream) {
             AddedSstables.Backlog backlog = additions.findBacklog();
             sealed.setGeneration(randomValue
@@ -88,21 +76,6 @@ final class Generation {
         Generation next = new Generation(mayHaveUnloggedStream);
         next.hasViewStream = hasViewStream;
         return next;
-    }
-
-    void recordCleanup() {
-        cleanupMillis = System.currentTimeMillis();
-        cleanupNanos = OptionalLong.of(System.nanoTime());
-    }
-
-    boolean hasCleanup() {
-        return cleanupNanos.isPresent();
-    }
-
-    /** {@code startNanos} is a value of {@link System#nanoTime}. */
-    boolean hasCleanupSince(long startNanos) {
-        OptionalLong nanos = cleanupNanos;
-        return nanos.isPresent() && nanos.getAsLong() - startNanos >= 0;
     }
 
     void recordViews() {

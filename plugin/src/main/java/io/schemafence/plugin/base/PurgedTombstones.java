@@ -7,6 +7,7 @@ import io.schemafence.protocol.log.TablePurge;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +22,16 @@ import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.MemtableSwitchedNotification;
 import org.apache.cassandra.notifications.SSTableAddedNotification;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.tcm.Epoch;
 import org.apache.cassandra.utils.FBUtilities;
 
 /**
  * Finds out whether a tombstone that the node has purged, and that a base or the log still has, may hide a write to one table.
- * An expired cell counts as a tombstone. It reads only statistics. Not thread-safe. See journal/purged-tombstone-hides-write.md.
+ * An expired cell counts as a tombstone. It also remembers a cleanup, whose rows a base keeps likewise.
+ * It reads only statistics. Not thread-safe. See journal/purged-tombstone-hides-write.md.
  */
 final class PurgedTombstones {
-    static final long NO_PURGE = Long.MIN_VALUE;
+    private static final long NO_PURGE = Long.MIN_VALUE;
 
     /** Covers clock skew and the time from a coordinator to a memtable. */
     private static final long CLOCK_MARGIN_SECONDS = 60;
@@ -48,6 +51,8 @@ final class PurgedTombstones {
     private long lastPurgeNanos;
     private long maxPurgedTimestamp = NO_PURGE;
     private boolean mayHideSstable;
+    private OptionalLong cleanupMillis = OptionalLong.empty();
+    private long cleanupNanos;
 
     /** The caller must have subscribed to {@code tracker}. */
     PurgedTombstones(Tracker tracker) {
@@ -72,10 +77,16 @@ final class PurgedTombstones {
         sealed.getMinWriteTimestampsMap().forEach(writes::addWrites);
         if (sealed.hasGeneration()) {
             recordPurge(sealed.getMaxPurgedTimestamp(), Long.MAX_VALUE);
+            if (sealed.hasCleanupMillis()) {
+                long ageMillis = Math.max(0, System.currentTimeMillis() - sealed.getCleanupMillis());
+                cleanupNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+                cleanupMillis = OptionalLong.of(sealed.getCleanupMillis());
+            }
         }
     }
 
     SealedTable.Builder sealState(SealedTable.Builder sealed) {
+        cleanupMillis.ifPresent(sealed::setCleanupMillis);
         return sealed.setMaxPurgedTimestamp(maxPurgedTimestamp).putAllMinWriteTimestamps(writes.listEntries());
     }
 
@@ -186,11 +197,28 @@ final class PurgedTombstones {
                 : NO_PURGE;
     }
 
-    /** Returns empty if the node has purged nothing since {@code startNanos}, a value of {@link System#nanoTime}. */
-    Optional<Long> findMaxPurgedTimestamp(long startNanos) {
-        return maxPurgedTimestamp != NO_PURGE && lastPurgeNanos - startNanos >= 0
-                ? Optional.of(maxPurgedTimestamp)
-                : Optional.empty();
+    void recordCleanup() {
+        cleanupNanos = System.nanoTime();
+        cleanupMillis = OptionalLong.of(System.currentTimeMillis());
+    }
+
+    boolean hasCleanup() {
+        return cleanupMillis.isPresent();
+    }
+
+    /**
+     * Returns empty if the node has removed nothing since {@code startNanos}, a value of {@link System#nanoTime}.
+     *
+     * @param epoch one whose range gains the generation reflects
+     */
+    Optional<TablePurge.Builder> findPurge(long startNanos, Epoch epoch) {
+        boolean hasPurge = maxPurgedTimestamp != NO_PURGE && lastPurgeNanos - startNanos >= 0;
+        boolean hasForeignRows = hasCleanup() && cleanupNanos - startNanos >= 0;
+        if (!hasPurge && !hasForeignRows) {
+            return Optional.empty();
+        }
+        TablePurge.Builder purge = TablePurge.newBuilder().setMaxTimestamp(hasPurge ? maxPurgedTimestamp : NO_PURGE);
+        return Optional.of(hasForeignRows ? purge.setForeignRowsEpoch(epoch.getEpoch()) : purge);
     }
 
     /** Covers every write that the node has acknowledged before the call. */
@@ -233,6 +261,7 @@ final class PurgedTombstones {
     void clearPurges(Tracker tracker) {
         maxPurgedTimestamp = NO_PURGE;
         mayHideSstable = false;
+        cleanupMillis = OptionalLong.empty();
         recordReplacedInputs(tracker);
     }
 

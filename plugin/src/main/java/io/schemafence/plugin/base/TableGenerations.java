@@ -96,14 +96,14 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
         if (rangeGains.mayCleanupMissGain()) {
             startGeneration(tracker, Generation::createNext);
         } else {
-            Optional.ofNullable(generations.get(tracker)).ifPresent(Generation::recordCleanup);
+            updatePurges(tracker, PurgedTombstones::recordCleanup);
         }
     }
 
     /** The rows that a cleanup has removed would be restored from now on. */
     public synchronized void recordRangeGain(Tracker tracker) {
-        if (Optional.ofNullable(generations.get(tracker))
-                .filter(Generation::hasCleanup)
+        if (Optional.ofNullable(purges.get(tracker))
+                .filter(PurgedTombstones::hasCleanup)
                 .isPresent()) {
             startGeneration(tracker, Generation::createNext);
         }
@@ -134,7 +134,7 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
     }
 
     /** While this holds, the table can have no base. The flush or the addition of the tombstone ends the generation. */
-    public synchronized boolean mayHaveCounterTombstone(TableMetadata table) {
+    synchronized boolean mayHaveCounterTombstone(TableMetadata table) {
         return table.isCounter()
                 && findTracker(table)
                         .filter(tracker -> mayHaveUnflushedCounterTombstone(tracker)
@@ -206,9 +206,8 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
                 && evidence.generation().getAdditions().getCount() == evidence.additionCount()
                 && !(table.isCounter()
                         && mayHaveUnflushedCounterTombstone(evidence.store().getTracker()))
-                && !evidence.generation().hasCleanupSince(baseStartNanos)
                 && !evidence.tombstones().mayHideWrite(evidence.store().getTracker())
-                && evidence.tombstones().findMaxPurgedTimestamp(baseStartNanos).isEmpty();
+                && evidence.tombstones().findPurge(baseStartNanos, Epoch.EMPTY).isEmpty();
     }
 
     /** A write causes no notification, so this precedes each use of a generation. */
@@ -273,20 +272,12 @@ public final class TableGenerations implements INotificationConsumer, ChangeList
 
     /** Returns what the current generation has purged during the life of a base that had {@code baseAge} at {@code nanos}. */
     synchronized Optional<TablePurge> findPurge(TableMetadata table, Duration baseAge, long nanos, Epoch epoch) {
-        long startNanos = nanos - baseAge.toNanos();
-        Optional<Tracker> tracker = findTracker(table);
-        Optional<Long> timestamp = tracker.map(purges::get).flatMap(found -> found.findMaxPurgedTimestamp(startNanos));
-        boolean hasCleanup = tracker.map(generations::get)
-                .filter(generation -> generation.hasCleanupSince(startNanos))
-                .isPresent();
-        if (timestamp.isEmpty() && !hasCleanup) {
-            return Optional.empty();
-        }
-        TablePurge.Builder purge = TablePurge.newBuilder()
-                .setTableId(SchemaConverter.convertId(table.id))
-                .setMaxTimestamp(timestamp.orElse(PurgedTombstones.NO_PURGE))
-                .setMaxAgeMillis(baseAge.toMillis());
-        return Optional.of((hasCleanup ? purge.setForeignRowsEpoch(epoch.getEpoch()) : purge).build());
+        return findTracker(table)
+                .map(purges::get)
+                .flatMap(tombstones -> tombstones.findPurge(nanos - baseAge.toNanos(), epoch))
+                .map(purge -> purge.setTableId(SchemaConverter.convertId(table.id))
+                        .setMaxAgeMillis(baseAge.toMillis())
+                        .build());
     }
 
     /** See {@code NodeState.unaffected_table_ids}. */
