@@ -15,7 +15,7 @@ paths:
       operationId: listBackups
       summary: List the backups, oldest first
       parameters:
-        - {name: table, in: query, description: Only backups that hold this keyspace.table, schema: {type: string}}
+        - {name: table, in: query, description: Only the backups that hold this keyspace.table and the last recovery point of each of its definitions, schema: {type: string}}
       responses:
         "200":
           description: The backups, without their nodes
@@ -128,29 +128,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [backup]
-              properties:
-                id:
-                  type: string
-                  pattern: "^restore-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}$"
-                  description: Makes the request safe to repeat, on any manager. Another request with a used ID gets duplicate_id
-                backup: {type: string, description: "The ID of a backup or a recovery point, latest or latest-point"}
-                includes: {$ref: "#/components/schemas/Strings"}
-                excludes: {$ref: "#/components/schemas/Strings"}
-                renames: {type: object, additionalProperties: {type: string}}
-                datacenters: {type: object, additionalProperties: {type: string}}
-                replication: {type: object, additionalProperties: {type: integer, minimum: 1}}
-                schema_from: {type: [string, "null"], description: "For a data-only backup: newest, target or a host ID"}
-                options:
-                  type: array
-                  items:
-                    type: string
-                    enum: [replace, skip_safety_backup, read_only, schema_only, dropped, roles, allow_incomplete, own_files, no_bulk_schema]
-                bytes_per_second: {type: [integer, "null"], format: int64, minimum: 0, description: A cap on each node's download rate}
-                dry_run: {type: boolean}
+            schema: {$ref: "#/components/schemas/RestoreRequest"}
       responses:
         "200":
           description: The plan of a dry run
@@ -160,6 +138,24 @@ paths:
           content:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/Restore"}, {$ref: "#/components/schemas/RestorePlanning"}]}
+        default: {$ref: "#/components/responses/Failure"}
+  /api/v1/restores/parts:
+    post:
+      operationId: splitRestore
+      summary: Split a restore of latest-point into one request for each source of its tables
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreRequest"}}}
+      responses:
+        "200":
+          description: The requests, to be run one after another. The warnings give each table's time
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  requests: {type: array, items: {$ref: "#/components/schemas/RestoreRequest"}}
+                  warnings: {$ref: "#/components/schemas/Strings"}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/restores/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
@@ -544,6 +540,29 @@ components:
         reason: {type: [string, "null"]}
         reason_code: {type: [string, "null"]}
         warnings: {$ref: "#/components/schemas/Strings"}
+    RestoreRequest:
+      type: object
+      additionalProperties: false
+      required: [backup]
+      properties:
+        id:
+          type: string
+          pattern: "^restore-[0-9]{8}T[0-9]{6}Z-[0-9a-f]{6}$"
+          description: Makes the request safe to repeat, on any manager. Another request with a used ID gets duplicate_id
+        backup: {type: string, description: "The ID of a backup or a recovery point, latest or latest-point"}
+        includes: {$ref: "#/components/schemas/Strings"}
+        excludes: {$ref: "#/components/schemas/Strings"}
+        renames: {type: object, additionalProperties: {type: string}}
+        datacenters: {type: object, additionalProperties: {type: string}}
+        replication: {type: object, additionalProperties: {type: integer, minimum: 1}}
+        schema_from: {type: [string, "null"], description: "For a data-only backup: newest, target or a host ID"}
+        options:
+          type: array
+          items:
+            type: string
+            enum: [replace, skip_safety_backup, read_only, schema_only, dropped, roles, allow_incomplete, own_files, no_bulk_schema]
+        bytes_per_second: {type: [integer, "null"], format: int64, minimum: 0, description: A cap on each node's download rate}
+        dry_run: {type: boolean}
     RestorePlanning:
       type: object
       properties:
