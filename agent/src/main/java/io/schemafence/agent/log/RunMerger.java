@@ -41,6 +41,7 @@ final class RunMerger {
             ByteString.unsignedLexicographicalComparator());
 
     private final ObjectStore store;
+    private final RunWriter runWriter;
     private final LogSessions.Write write;
     private final Throttle throttle;
     private final List<DataEntry> entries = new ArrayList<>();
@@ -49,6 +50,7 @@ final class RunMerger {
 
     private RunMerger(LogContext context, LogSessions.Write write) {
         this.write = write;
+        runWriter = context.writer();
         throttle = context.governor().getBackgroundThrottle();
         store = context.writer().openSessionStore(write, throttle::paceContent);
     }
@@ -103,6 +105,10 @@ final class RunMerger {
     }
 
     private <T> T readMessage(BlobReference blob, Parser<T> parser) throws InterruptedException {
+        Optional<byte[]> recent = runWriter.findRecentBlob(blob);
+        if (recent.isPresent()) {
+            return Blobs.parseMessage(blob.getKey(), recent.get(), parser);
+        }
         throttle.acquireRead(Math.toIntExact(blob.getLength()));
         return Blobs.readMessage(store, blob, parser);
     }

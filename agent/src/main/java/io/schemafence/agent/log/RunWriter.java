@@ -2,6 +2,9 @@ package io.schemafence.agent.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.schemafence.agent.rate.RunPacer;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.DataEntry;
@@ -19,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -28,10 +32,21 @@ final class RunWriter {
     /** No upload resumes from a pack of the log. */
     private static final ByteBuffer EMPTY_TRAILER = PackIndexes.createTrailer(Blobs.compress(new byte[0]));
 
+    private static final int MAX_RECENT_SEGMENT_BYTES = 8 << 20;
+
     private final ObjectStore store;
     private final AtomicLong uploadedBytes = new AtomicLong();
 
-    private record Pack(BlobReference index, ObjectContent content) {}
+    /** The segments of the newest runs by the keys of their packs, which saves a merge two requests for each run. */
+    private final Cache<String, RecentSegment> recentSegments = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_RECENT_SEGMENT_BYTES)
+            .weigher((String key, RecentSegment segment) -> segment.bytes().size())
+            .build();
+
+    private record RecentSegment(int offset, ByteString bytes) {}
+
+    private record Pack(BlobReference index, ObjectContent content, ByteString segment) {}
 
     RunWriter(ObjectStore store) {
         this.store = store;
@@ -54,6 +69,7 @@ final class RunWriter {
                                 attemptKey, unused -> encodePack(run, extents, extentBytes, attemptKey))
                         .content());
         Pack pack = requireNonNull(packs.get(key));
+        recentSegments.put(key, new RecentSegment(extentBytes, pack.segment()));
         pacer.chargeBytes(pack.content().getLength() - extentBytes);
         return RunSummary.summarizeRun(
                 run.range(),
@@ -74,6 +90,16 @@ final class RunWriter {
         };
     }
 
+    /** Returns the bytes of {@code blob}, which is an index or a block of a run, if that is still in memory. */
+    Optional<byte[]> findRecentBlob(BlobReference blob) {
+        return Optional.ofNullable(recentSegments.getIfPresent(blob.getKey())).map(segment -> {
+            int start = Math.toIntExact(blob.getOffset() - segment.offset());
+            return segment.bytes()
+                    .substring(start, start + Math.toIntExact(blob.getLength()))
+                    .toByteArray();
+        });
+    }
+
     long getUploadedBytes() {
         return uploadedBytes.get();
     }
@@ -91,6 +117,6 @@ final class RunWriter {
         List<ByteBuffer> buffers = new ArrayList<>(extents);
         buffers.addAll(segment.bytes().asReadOnlyByteBufferList());
         buffers.add(EMPTY_TRAILER);
-        return new Pack(segment.index(), ObjectContent.of(buffers));
+        return new Pack(segment.index(), ObjectContent.of(buffers), segment.bytes());
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.protocol.format.BlobReference;
@@ -16,9 +17,11 @@ import io.schemafence.protocol.format.TableRun;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.log.RetainedRun;
+import io.schemafence.protocol.log.SizedSeries;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
+import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ObjectKeys;
@@ -260,11 +263,31 @@ class RunMergerTest {
         assertThat(fixture.listRuns()).hasSize(SOURCE_COUNT);
     }
 
+    /** The audit finds the loss, because the merged run still references the pack. */
+    @Test
+    void readsNoIndexThatThisProcessHasWritten() throws Exception {
+        storeRuns(SOURCE_COUNT);
+        String packKey = fixture.listRuns().get(5).run().getIndex().getKey();
+        fixture.objects.delete(List.of(packKey));
+
+        fixture.shipper.mergeRuns();
+
+        assertThat(ReferencedObjects.ofSeries(
+                                Lists.transform(fixture.listRuns().get(0).objects(), SizedSeries::getKeys))
+                        .contains(packKey))
+                .isTrue();
+        assertThat(fixture.listRuns().get(0).run().getIndex().getKey()).contains("/segment-");
+    }
+
     @Test
     void dropsTheRunsIfOneIsDamaged() throws Exception {
         storeRuns(SOURCE_COUNT + 1);
         String packKey = fixture.listRuns().get(5).run().getIndex().getKey();
         fixture.objects.delete(List.of(packKey));
+        // A restarted agent has no index in memory.
+        fixture.shipper.writeCheckpoint();
+        fixture.restartAgent();
+        fixture.readLog();
 
         assertThatThrownBy(fixture.shipper::mergeRuns).hasMessageContaining(packKey);
 
