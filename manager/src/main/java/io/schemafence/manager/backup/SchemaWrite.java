@@ -27,16 +27,27 @@ final class SchemaWrite {
     private final PreparedSchema prepared;
     private final List<TableCreation> creations;
     private final AgentSchemas.Version version;
+    private final Optional<AgentSchemas.Version> previous;
 
-    private SchemaWrite(BackupContext context, PreparedSchema prepared, List<TableCreation> creations) {
+    private SchemaWrite(
+            BackupContext context,
+            PreparedSchema prepared,
+            List<TableCreation> creations,
+            Optional<AgentSchemas.Version> previous) {
+        this.previous = previous;
         this.context = context;
         this.prepared = prepared;
         this.creations = creations;
         version = new AgentSchemas.Version(prepared.getProposedReference(), prepared.getSchema());
     }
 
-    static SchemaWrite start(BackupContext context, PreparedSchema prepared, List<TableCreation> creations) {
-        SchemaWrite write = new SchemaWrite(context, prepared, creations);
+    /** An agent to which this manager has sent no schema, as after a takeover, is assumed to hold {@code previous}. */
+    static SchemaWrite start(
+            BackupContext context,
+            PreparedSchema prepared,
+            List<TableCreation> creations,
+            Optional<AgentSchemas.Version> previous) {
+        SchemaWrite write = new SchemaWrite(context, prepared, creations, previous);
         context.loop.onCompletion(
                 CompletableFuture.supplyAsync(prepared::storeLayer, context.dependencies.storeExecutor()),
                 write.storedReference::complete,
@@ -62,6 +73,7 @@ final class SchemaWrite {
         AgentSchemas agentSchemas = context.dependencies.agentSchemas();
         return agentSchemas
                 .findVersion(endpoint)
+                .or(() -> previous)
                 .flatMap(this::findUpdate)
                 .map(update -> sendRequest(endpoint, request.toBuilder().setSchemaUpdate(update), version.reference())
                         .thenCompose(response -> response.getSchemaUnknown()

@@ -27,7 +27,9 @@ final class SchemaWriter {
                 context.dependencies
                         .schemas()
                         .prepareWrite(context.writerId, proven.metadata().schema(), previous.orElse(null)),
-                proven.metadata().response().getTableCreationsList());
+                proven.metadata().response().getTableCreationsList(),
+                previous.map(reference -> new AgentSchemas.Version(
+                        reference, context.dependencies.schemas().readIndexed(reference))));
         reusableSchema = write.getStoredReference().thenApply(Optional::of);
         return write;
     }
