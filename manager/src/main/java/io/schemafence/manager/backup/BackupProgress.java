@@ -1,6 +1,7 @@
 package io.schemafence.manager.backup;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.repository.backup.BackupView;
@@ -9,15 +10,18 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** The progress of a running backup, written by its thread and read by any other. */
 public final class BackupProgress {
     private static final Duration PUBLISH_INTERVAL = Duration.ofMillis(200);
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     private final Map<String, Long> stepNanos = new LinkedHashMap<>();
     private final Map<String, Long> auditMillisByHostId = new HashMap<>();
+    private final CountDownLatch runEnd = new CountDownLatch(1);
     private long stepStartNanos = System.nanoTime();
     private volatile String step = "start";
     private volatile List<BackupView.NodeView> nodeViews = List.of();
@@ -43,6 +47,17 @@ public final class BackupProgress {
 
     void recordAudit(HostId hostId, long requestMillis) {
         auditMillisByHostId.put(hostId.toString(), requestMillis);
+    }
+
+    void endRun() {
+        runEnd.countDown();
+    }
+
+    /** Waits briefly for {@link #endRun} if the commit has begun, because readers can see that before its time is recorded. */
+    void awaitCommit() {
+        if (step.equals("commit") || isDone()) {
+            var unused = Uninterruptibles.awaitUninterruptibly(runEnd, COMMIT_TIMEOUT);
+        }
     }
 
     /** Returns whether the backup was committed. */

@@ -225,6 +225,8 @@ public final class BackupService {
         BackupProgress progress = progressById.get(id);
         if (progress != null && view.status() == BackupStatus.RUNNING) {
             return progress.addToView(view);
+        } else if (progress != null) {
+            progress.awaitCommit();
         }
         return Optional.ofNullable(endedProgress.getIfPresent(id))
                 .map(ended -> ended.addStepTimes(view))
@@ -257,6 +259,7 @@ public final class BackupService {
                 endedProgress.put(id, progress);
             }
             progressById.remove(id);
+            progress.endRun();
         }
     }
 
