@@ -8,6 +8,7 @@ import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.repository.manifest.NumberedKey;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.pack.PackIndexes;
 import io.schemafence.repository.verify.LastBlockChecker;
 import io.schemafence.repository.verify.LostObjects;
 import io.schemafence.store.ForwardingObjectStore;
@@ -18,12 +19,15 @@ import io.schemafence.store.ObjectWrites;
 import io.schemafence.store.StoreTasks;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +41,9 @@ public final class ObjectAudit {
     private static final int INITIAL_PAGE_BUDGET = 32;
 
     private static final int MAX_UNAUDITED_MANIFEST_COUNT = 64;
+    /** Checking more objects in each audit costs the store more than the writes of a manifest, which is their witness. */
+    private static final int MAX_UNWITNESSED_COUNT = 16;
+
     private static final String WITNESS_KIND = "witness";
 
     private final ObjectStore store;
@@ -53,6 +60,10 @@ public final class ObjectAudit {
     private final Cache<String, CompletableFuture<Void>> earlyChecks =
             CacheBuilder.newBuilder().maximumSize(MAX_UNAUDITED_MANIFEST_COUNT).build();
 
+    private record Write(String key, long startSequence) {}
+
+    private final AtomicReference<Write> newestPack = new AtomicReference<>(new Write("", 0));
+    private long lastWitnessSequence;
     private volatile int pageBudget = INITIAL_PAGE_BUDGET;
 
     /** Whether the last audit listed all objects of its manifest, so that the next needs no early check. */
@@ -73,6 +84,11 @@ public final class ObjectAudit {
                 long startSequence = inventory.advanceSequence();
                 super.put(key, content);
                 inventory.recordWrite(key, content.getLength());
+                if (ObjectKeys.hasKind(key, PackIndexes.PACK_KIND)) {
+                    newestPack.accumulateAndGet(
+                            new Write(key, startSequence),
+                            BinaryOperator.maxBy(Comparator.comparingLong(Write::startSequence)));
+                }
                 if (ObjectKeys.hasKind(key, "manifest") || ObjectKeys.hasKind(key, "point")) {
                     manifestSequences.put(key, startSequence);
                 }
@@ -93,6 +109,11 @@ public final class ObjectAudit {
     /** Sets the number of pages that a listing may have if a backup or point waits for it. */
     public void setPageBudget(int pageCount) {
         pageBudget = pageCount;
+    }
+
+    /** Returns whether the cluster has so many nodes that this one's page budget is 0. */
+    public boolean isInLargeCluster() {
+        return pageBudget == 0;
     }
 
     /** Notes that a backup or point has pinned {@code keys}, which the caller no longer changes. The next pass covers them. */
@@ -122,7 +143,8 @@ public final class ObjectAudit {
                 if (!scanner.tryListObjects(unknown, pageBudget)) {
                     // Without a witness, the audit of the next manifest would list the objects again.
                     if (unknown.countNumberedKeys() > ObjectScanner.MAX_HEAD_COUNT
-                            && inventory.beginObservation().witnesses().isEmpty()) {
+                            && inventory.beginObservation().getWitnessSequence()
+                                    == ObjectInventory.EARLIER_PROCESS_SEQUENCE) {
                         writeWitness(writerPrefix);
                     }
                     scanner.listObjects(unknown);
@@ -164,28 +186,50 @@ public final class ObjectAudit {
     public UnusableObjects auditManifest(String manifestKey, NodeManifest manifest) {
         ReferencedObjects needed = ReferencedObjects.of(manifest);
         inventory.addReferences(needed);
-        boolean isComplete = false;
-        while (!isComplete) {
+        while (true) {
             ObjectInventory.Observation observation = observeWithWitness(manifestKey);
-            ReferencedObjects unknown = inventory.selectUnknown(needed);
-            ReferencedObjects unverified = selectNewObjects(needed).subtract(unknown);
-            List<Runnable> checks = List.of(() -> checkWitnesses(observation), () -> {
-                isListedWhole = scanner.tryListObjects(needed, pageBudget);
-                if (!isListedWhole) {
-                    scanner.listObjects(unknown);
-                    Optional.ofNullable(earlyChecks.asMap().remove(manifestKey)).ifPresent(CompletableFuture::join);
-                    scanner.checkNewObjects(inventory.selectUnverified(unverified));
-                }
-            });
-            StoreTasks.runConcurrently(executor, checks, Runnable::run);
-            isComplete =
-                    inventory.isCurrent(observation) && observation.witnesses().containsKey(manifestKey);
-            if (!isComplete
-                    && !LostObjects.findLostKeys(store, List.of(manifestKey)).isEmpty()) {
+            observeObjects(
+                    needed, observation, Optional.ofNullable(earlyChecks.asMap().remove(manifestKey)));
+            if (inventory.isCurrent(observation) && observation.witnesses().containsKey(manifestKey)) {
+                return describeLoss(inventory.selectLost(needed, true));
+            }
+            if (!LostObjects.findLostKeys(store, List.of(manifestKey)).isEmpty()) {
                 return UnusableObjects.newBuilder().addManifestKeys(manifestKey).build();
             }
         }
+    }
+
+    /** Like {@link #auditManifest}, for a manifest that is part of the root manifest's object, and so is no witness. */
+    public UnusableObjects auditEmbeddedManifest(NodeManifest manifest) {
+        ReferencedObjects needed = ReferencedObjects.of(manifest);
+        inventory.addReferences(needed);
+        ObjectInventory.Observation observation;
+        do {
+            observation = inventory.beginObservation();
+            observeObjects(needed, observation, Optional.empty());
+        } while (!inventory.isCurrent(observation));
         return describeLoss(inventory.selectLost(needed, true));
+    }
+
+    /** Returns whether {@code manifest} should be stored by this node, because {@link #verifyRecentWrites} has left many objects. */
+    public boolean needsWitness(NodeManifest manifest) {
+        return selectNewObjects(ReferencedObjects.of(manifest)).countNumberedKeys() > MAX_UNWITNESSED_COUNT;
+    }
+
+    /**
+     * Makes the newest pack the witness of what was written before it, so that an audit finds little to check. Does nothing
+     * within the page budget. One thread calls this every few seconds.
+     */
+    public void verifyRecentWrites() {
+        Write witness = Objects.requireNonNull(newestPack.get());
+        if (isInLargeCluster() && witness.startSequence() > lastWitnessSequence) {
+            lastWitnessSequence = witness.startSequence();
+            ReferencedObjects unverified = inventory.selectUnverifiedWrites(witness.startSequence());
+            if (!unverified.isEmpty()) {
+                inventory.addWitness(witness.key(), witness.startSequence());
+                verifyObjects(inventory.beginObservation(), unverified);
+            }
+        }
     }
 
     /** Stops reporting the findings that {@code manifest} has. Call it once a manager has recorded them. */
@@ -225,18 +269,41 @@ public final class ObjectAudit {
         ReferencedObjects needed = ReferencedObjects.of(manifest);
         inventory.addReferences(needed);
         ObjectInventory.Observation observation = observeWithWitness(manifestKey);
-        ReferencedObjects unverified = selectNewObjects(needed).subtract(inventory.selectUnknown(needed));
+        verifyObjects(observation, selectNewObjects(needed).subtract(inventory.selectUnknown(needed)));
+    }
+
+    private void verifyObjects(ObjectInventory.Observation observation, ReferencedObjects unverified) {
         StoreTasks.runConcurrently(
                 executor,
                 List.<Runnable>of(() -> checkWitnesses(observation), () -> scanner.checkNewObjects(unverified)),
                 Runnable::run);
     }
 
+    /** Makes one round of requests for the witnesses, and for those of {@code needed} that they do not cover. */
+    private void observeObjects(
+            ReferencedObjects needed,
+            ObjectInventory.Observation observation,
+            Optional<CompletableFuture<Void>> earlyCheck) {
+        ReferencedObjects unknown = inventory.selectUnknown(needed);
+        ReferencedObjects unverified = selectNewObjects(needed)
+                .subtract(unknown)
+                .subtract(ReferencedObjects.ofKeys(observation.witnesses().keySet()));
+        List<Runnable> checks = List.of(() -> checkWitnesses(observation), () -> {
+            isListedWhole = scanner.tryListObjects(needed, pageBudget);
+            if (!isListedWhole) {
+                scanner.listObjects(unknown);
+                earlyCheck.ifPresent(CompletableFuture::join);
+                scanner.checkNewObjects(inventory.selectUnverified(unverified));
+            }
+        });
+        StoreTasks.runConcurrently(executor, checks, Runnable::run);
+    }
+
     private ObjectInventory.Observation observeWithWitness(String manifestKey) {
         inventory.addWitness(
                 manifestKey,
                 Objects.requireNonNullElse(
-                        manifestSequences.getIfPresent(manifestKey), ObjectInventory.INITIAL_SEQUENCE));
+                        manifestSequences.getIfPresent(manifestKey), ObjectInventory.EARLIER_PROCESS_SEQUENCE));
         return inventory.beginObservation();
     }
 

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 
@@ -25,8 +26,8 @@ import java.util.function.BiConsumer;
  * later rollback that removes the object also removes that witness, so one request checks all verified objects.
  */
 final class ObjectInventory {
-    /** Follows the writes of earlier processes, which have sequence 0, and precedes those of this one. */
-    static final long INITIAL_SEQUENCE = 1;
+    /** That of all writes of earlier processes. Their order is unknown, so none of them is a witness of another. */
+    static final long EARLIER_PROCESS_SEQUENCE = 0;
 
     /** Passes cover a key for this many passes after its last reference, which spans hourly backups. A series is forgotten as long after its last use. */
     private static final int MAX_UNUSED_PASS_COUNT = 6;
@@ -38,7 +39,7 @@ final class ObjectInventory {
     private final Queue<ReferencedObjects> earlierReferences = EvictingQueue.create(MAX_UNUSED_PASS_COUNT);
     private ReferencedObjects passReferences = new ReferencedObjects();
     private ReferencedObjects findings = new ReferencedObjects();
-    private long sequence = INITIAL_SEQUENCE;
+    private long sequence = EARLIER_PROCESS_SEQUENCE;
     private long invalidationCount;
     private long passNumber;
 
@@ -148,6 +149,25 @@ final class ObjectInventory {
 
     synchronized ReferencedObjects selectUnverified(ReferencedObjects keys) {
         return selectKeys(keys, (numbers, series) -> numbers.andNot(series.verified));
+    }
+
+    /** Returns the known, unverified objects whose writes, and those of their copies, ended before {@code sequence}. */
+    synchronized ReferencedObjects selectUnverifiedWrites(long sequence) {
+        ReferencedObjects selected = new ReferencedObjects();
+        for (String prefix : List.copyOf(seriesByPrefix.keySet())) {
+            SeriesState series = Objects.requireNonNull(seriesByPrefix.get(prefix));
+            BitSet numbers = (BitSet) series.known.clone();
+            numbers.andNot(series.verified);
+            numbers.andNot(series.lost);
+            if (prefix.equals(MetadataCopies.getOriginalKey(prefix))) {
+                numbers.stream()
+                        .filter(number -> listStoredPrefixes(prefix).stream()
+                                .mapToLong(stored -> getSeries(stored).getWriteSequence(number))
+                                .allMatch(written -> written > 0 && written < sequence))
+                        .forEach(number -> selected.add(new NumberedKey(prefix, number)));
+            }
+        }
+        return selected;
     }
 
     /** Returns those of {@code keys} of which the object or its copy is lost. */

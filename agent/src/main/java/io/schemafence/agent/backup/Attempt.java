@@ -97,6 +97,10 @@ final class Attempt {
         return backupId.isPoint() ? Optional.of(new SessionId(request.getPointSeriesId())) : Optional.empty();
     }
 
+    int getMaxEmbeddedManifestBytes() {
+        return request.getMaxEmbeddedManifestBytes();
+    }
+
     ReuseScope getScope() {
         return scope;
     }

@@ -13,6 +13,7 @@ import io.schemafence.protocol.format.TableFinding;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import io.schemafence.repository.manifest.NodeManifests;
+import io.schemafence.repository.pack.Blobs;
 import io.schemafence.store.ObjectStore;
 import java.io.IOException;
 import java.util.stream.Collectors;
@@ -53,13 +54,23 @@ final class AttemptFinisher {
     }
 
     private FinishAttemptResponse writeManifest(Attempt attempt, NodeManifest finished) {
-        BlobReference reference = attempt.findPointSeries()
-                .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
-                .orElseGet(() -> uploader.writeManifest(finished));
+        byte[] content = NodeManifests.encodeManifest(finished);
+        BlobReference reference;
+        if (content.length <= attempt.getMaxEmbeddedManifestBytes()
+                && !uploader.getAudit().needsWitness(finished)) {
+            reference = Blobs.createReference("", 0, content);
+            if (attempt.findPointSeries().isEmpty()) {
+                uploader.cacheManifest(reference, finished);
+            }
+        } else {
+            reference = attempt.findPointSeries()
+                    .map(seriesId -> NodeManifests.writeForPoint(store, seriesId, finished))
+                    .orElseGet(() -> uploader.writeManifest(finished));
+        }
         auditor.recordManifest(reference, finished);
         return FinishAttemptResponse.newBuilder()
                 .setManifest(reference)
-                .setManifestContent(ByteString.copyFrom(NodeManifests.encodeManifest(finished)))
+                .setManifestContent(ByteString.copyFrom(content))
                 .build();
     }
 

@@ -2,6 +2,7 @@ package io.schemafence.agent.backup;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.schemafence.agent.audit.ObjectAudit;
 import io.schemafence.protocol.agent.AuditRequest;
 import io.schemafence.protocol.agent.AuditResponse;
@@ -25,7 +26,9 @@ final class ManifestAuditor {
     private final ObjectStore store;
     private final ObjectAudit audit;
     private final Executor executor;
-    private final Cache<BlobReference, NodeManifest> writtenManifests =
+
+    /** By hash, because an embedded manifest gets its key later. */
+    private final Cache<ByteString, NodeManifest> writtenManifests =
             CacheBuilder.newBuilder().maximumSize(MAX_MANIFEST_COUNT).build();
 
     ManifestAuditor(ObjectStore store, ObjectAudit audit, Executor executor) {
@@ -34,10 +37,12 @@ final class ManifestAuditor {
         this.executor = executor;
     }
 
-    /** Prepares the audit of {@code manifest}, which has just been stored. */
+    /** Prepares the audit of {@code manifest}. It has just been stored, or else {@code reference} has no key. */
     void recordManifest(BlobReference reference, NodeManifest manifest) {
-        writtenManifests.put(reference, manifest);
-        audit.startEarlyCheck(reference.getKey(), manifest);
+        writtenManifests.put(reference.getSha256(), manifest);
+        if (!reference.getKey().isEmpty()) {
+            audit.startEarlyCheck(reference.getKey(), manifest);
+        }
     }
 
     /** Makes its requests concurrently, so it takes one round unless an object is lost. */
@@ -52,13 +57,17 @@ final class ManifestAuditor {
 
     private UnusableObjects findLostObjects(AuditRequest request) {
         BlobReference reference = request.getManifest();
-        NodeManifest manifest = writtenManifests.getIfPresent(reference);
+        NodeManifest manifest = writtenManifests.getIfPresent(reference.getSha256());
         try {
             manifest = manifest == null ? NodeManifests.read(store, reference) : manifest;
         } catch (ObjectNotFoundException | CorruptObjectException e) {
             return UnusableObjects.newBuilder()
                     .addManifestKeys(reference.getKey())
                     .build();
+        }
+        if (NodeManifests.isEmbedded(reference)) {
+            audit.removeFindings(manifest);
+            return audit.auditEmbeddedManifest(manifest);
         }
         // A manager records a manifest's findings before it writes the root. An earlier audit names no root.
         if (!request.getRootKey().equals(reference.getKey())) {

@@ -78,6 +78,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeBackupService.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(4);
     private static final Duration MAX_TASK_RETRY_DELAY = Duration.ofSeconds(4);
     private static final Duration MAX_REFRESH_RETRY_DELAY = Duration.ofSeconds(30);
     private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(2);
@@ -151,6 +152,7 @@ public final class NodeBackupService extends NodeBackupGrpc.NodeBackupImplBase i
         finisher = new AttemptFinisher(audit.observeWrites(meteredStore), snapshots, uploader, auditor);
         auditPasses = audit.createPasses(AUDIT_INTERVAL, Ticker.systemTicker());
         backgroundTasks.startTask("object-audit", MAX_REFRESH_RETRY_DELAY, auditPasses::advancePass);
+        scheduleTask("write-verification", audit::verifyRecentWrites, VERIFICATION_INTERVAL);
         scheduleTask("attempt-supervision", attempts::superviseAttempts, SUPERVISION_INTERVAL);
         scheduleTask("rate-control", governor::sampleIfDue, RateGovernor.UPLOAD_SAMPLE_INTERVAL);
         scheduleTask(

@@ -22,10 +22,12 @@ final class BaseRefresher {
             Maps.toMap(EnumSet.allOf(RefreshKind.class), kind -> new RefreshDeadlines());
     private ConfigureLogRequest configuration = ConfigureLogRequest.getDefaultInstance();
     private int suspensionCount;
+    private long resumeNanos;
     private long uploadedBytes;
 
     BaseRefresher(BaseContext context) {
         this.context = context;
+        resumeNanos = context.ticker().read();
     }
 
     /** Cancels the running refreshes that {@code request} no longer permits. */
@@ -52,8 +54,9 @@ final class BaseRefresher {
         suspensionCount++;
     }
 
-    synchronized void resumeRefreshes() {
+    synchronized void resumeRefreshes(Duration delay) {
         suspensionCount--;
+        resumeNanos = context.ticker().read() + delay.toNanos();
     }
 
     /** Cancels each running refresh of only such tables as a backup has uploaded. Those of {@code completedIds} lack no added SSTable. */
@@ -93,7 +96,10 @@ final class BaseRefresher {
             throws InterruptedException {
         Refresh refresh;
         synchronized (this) {
-            if (tableIds.isEmpty() || !isEnabled() || suspensionCount > 0) {
+            if (tableIds.isEmpty()
+                    || !isEnabled()
+                    || suspensionCount > 0
+                    || context.ticker().read() - resumeNanos < 0) {
                 return Optional.empty();
             }
             refresh = new Refresh(context, configuration, kind, tableIds, timeout, previous);

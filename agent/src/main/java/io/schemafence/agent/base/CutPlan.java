@@ -26,6 +26,7 @@ import io.schemafence.protocol.log.LogPosition;
 import io.schemafence.protocol.plugin.CreateSnapshotRequest;
 import io.schemafence.protocol.plugin.PinnedSnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -48,6 +50,9 @@ import org.slf4j.event.Level;
  */
 final class CutPlan implements SnapshotPlan {
     private static final Logger LOG = LoggerFactory.getLogger(CutPlan.class);
+
+    /** Keeps the refreshes of a large cluster behind the rest of its backup, and apart. */
+    private static final Duration MIN_REFRESH_DELAY = Duration.ofSeconds(1);
 
     private final BaseContext context;
     private final BaseRefresher refresher;
@@ -163,7 +168,11 @@ final class CutPlan implements SnapshotPlan {
         try (lease) {
             lease.saveState(finalState.get());
         } finally {
-            refresher.resumeRefreshes();
+            refresher.resumeRefreshes(
+                    context.uploader().getAudit().isInLargeCluster()
+                            ? MIN_REFRESH_DELAY.plusMillis(
+                                    ThreadLocalRandom.current().nextLong(MIN_REFRESH_DELAY.toMillis()))
+                            : Duration.ZERO);
         }
     }
 

@@ -85,6 +85,11 @@ public final class ReuseIndexLoader {
         return reference;
     }
 
+    /** Caches {@code manifest}, which a manager will embed, for the next backup. */
+    public void cacheManifest(BlobReference reference, NodeManifest manifest) {
+        manifestCache.putManifest(reference, manifest);
+    }
+
     /** Permits later attempts to reuse a pack. Call it only after the store has acknowledged the write of {@code packKey}. */
     public void recordAcknowledgedPack(String packKey, byte[] frame) {
         acknowledgedPacks.recordPack(packKey, frame);
@@ -102,8 +107,8 @@ public final class ReuseIndexLoader {
                         .flatMap(summary -> summary.packs().stream())
                         .map(usage -> Map.entry(usage.getPack(), (long) usage.endOffset()))
                         .toList();
-                audit.expectLengths(
-                        Stream.concat(endOffsets.stream(), Stream.of(Map.entry(segment.getKey(), segment.getSize()))));
+                audit.expectLengths(Stream.concat(
+                        endOffsets.stream(), segment.findKey().stream().map(key -> Map.entry(key, segment.getSize()))));
                 audit.checkLastBlocks(endOffsets.stream());
                 segment.setCheckedEntries(selection.getEntries());
             }

@@ -9,6 +9,7 @@ import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.manifest.NumberedKey;
+import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.Extents;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,8 +81,13 @@ public final class Segment {
         return index;
     }
 
-    public NumberedKey getKey() {
-        return NumberedKey.parse(index.getKey());
+    public boolean isInline() {
+        return SegmentReader.isInline(index);
+    }
+
+    /** Returns empty for an inline segment. */
+    Optional<NumberedKey> findKey() {
+        return isInline() ? Optional.empty() : Optional.of(NumberedKey.parse(index.getKey()));
     }
 
     public int getEntryCount() {

@@ -110,7 +110,7 @@ final class SegmentSelection {
         long size = 0;
         long fileCount = 0;
         ReferencedObjects objects = new ReferencedObjects();
-        objects.add(segment.getKey());
+        segment.findKey().ifPresent(objects::add);
         Set<TableHeader> seenHeaders = Sets.newIdentityHashSet();
         List<TableHeader> headers = new ArrayList<>();
         for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {

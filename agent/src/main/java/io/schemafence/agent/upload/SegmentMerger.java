@@ -65,7 +65,7 @@ final class SegmentMerger {
         Set<Segment> selected = new HashSet<>();
         List<RepackPolicy.Occupancy<Segment>> present = new ArrayList<>();
         entries.countEntriesBySegment().forEach((segment, liveCount) -> {
-            if (reuseIndex.containsBlob(segment.getIndex())) {
+            if (segment.isInline() || reuseIndex.containsBlob(segment.getIndex())) {
                 long liveBytes = segment.getSize() * liveCount / segment.getEntryCount();
                 present.add(new RepackPolicy.Occupancy<>(segment, segment.getSize(), liveBytes));
             } else {

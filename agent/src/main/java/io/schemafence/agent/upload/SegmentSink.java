@@ -44,7 +44,7 @@ final class SegmentSink {
         if (writer != null) {
             Segment segment = segmentCache.writeSegment(writer, keys, summaries);
             // The segment and its copy.
-            writtenBytes.addAndGet(2 * segment.getSize());
+            writtenBytes.addAndGet(segment.isInline() ? 0 : 2 * segment.getSize());
             storedEntries = storedEntries.unite(EntrySet.ofSegment(segment));
             summaries.clear();
             writer = null;

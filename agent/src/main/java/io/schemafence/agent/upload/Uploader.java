@@ -79,7 +79,8 @@ public final class Uploader {
             BlockingDeque<ExtentEncoder> encoders) {
         audit = new ObjectAudit(unobservedStore, executor);
         ObjectStore store = audit.observeWrites(unobservedStore);
-        SegmentCache segmentCache = new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")));
+        SegmentCache segmentCache =
+                new SegmentCache(store, new LocalCache(cacheDirectory.resolve("segments")), audit::isInLargeCluster);
         ReuseIndexLoader loader = new ReuseIndexLoader(
                 store, audit, segmentCache, new LocalCache(cacheDirectory.resolve("pack-indexes")), executor);
         LoadingCache<String, UploadKeys> keys =
@@ -148,6 +149,11 @@ public final class Uploader {
     /** See {@link ReuseIndexLoader#writeManifest}. */
     public BlobReference writeManifest(NodeManifest manifest) {
         return resources.reuseIndexLoader().writeManifest(manifest);
+    }
+
+    /** See {@link ReuseIndexLoader#cacheManifest}. */
+    public void cacheManifest(BlobReference reference, NodeManifest manifest) {
+        resources.reuseIndexLoader().cacheManifest(reference, manifest);
     }
 
     /** Returns the audit of this uploader's store, which must observe every other write of a pack or segment too. */

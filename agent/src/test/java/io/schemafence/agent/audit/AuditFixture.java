@@ -81,10 +81,21 @@ final class AuditFixture implements AutoCloseable {
                         .build());
     }
 
+    /** Returns a manifest without a key, as a manager embeds it. */
+    Manifest createEmbeddedManifest(Collection<String> neededKeys) {
+        return new Manifest(
+                "",
+                NodeManifest.newBuilder()
+                        .addAllObjects(ReferencedObjects.ofKeys(neededKeys).toSeries())
+                        .build());
+    }
+
     /** Returns the keys that the audit reports as lost. */
     List<String> auditManifest(Manifest manifest) {
         audit.removeFindings(manifest.content());
-        UnusableObjects lost = audit.auditManifest(manifest.key(), manifest.content());
+        UnusableObjects lost = manifest.key().isEmpty()
+                ? audit.auditEmbeddedManifest(manifest.content())
+                : audit.auditManifest(manifest.key(), manifest.content());
         return Stream.concat(
                         lost.getManifestKeysList().stream(),
                         ReferencedObjects.ofSeries(lost.getSeriesList()).streamKeys())

@@ -42,7 +42,7 @@ class AuditPropertiesTest {
             List<String> keys = new ArrayList<>();
             List<AuditFixture.Manifest> manifests = new ArrayList<>();
             for (int step = 0; step < STEP_COUNT; step++) {
-                switch (random.nextInt(12)) {
+                switch (random.nextInt(17)) {
                     case 0, 1 -> keys.addAll(fixture.writePacks(random.nextInt(1 << random.nextInt(9))));
                     case 2 -> fixture.restartAgent(view);
                     case 3 -> fixture.runPasses(Duration.ofMinutes(random.nextInt(40)));
@@ -70,6 +70,15 @@ class AuditPropertiesTest {
                                     .startEarlyCheck(manifest.key(), manifest.content())
                                     .join();
                         }
+                    }
+                    case 12, 13, 14 -> fixture.audit.verifyRecentWrites();
+                    case 15, 16 -> {
+                        fixture.prepareAttempt(keys);
+                        keys.removeAll(fixture.audit
+                                .findUnusable(ReferencedObjects.ofKeys(keys))
+                                .streamKeys()
+                                .toList());
+                        checkAudit(fixture, fixture.createEmbeddedManifest(keys));
                     }
                     default -> {
                         manifests.removeIf(manifest -> hidesLostWitnesses && !store.containsObject(manifest.key()));
@@ -99,7 +108,7 @@ class AuditPropertiesTest {
 
     private static void checkAudit(AuditFixture fixture, AuditFixture.Manifest manifest) {
         RollbackStore store = fixture.rawStore;
-        List<String> missing = store.containsObject(manifest.key())
+        List<String> missing = manifest.key().isEmpty() || store.containsObject(manifest.key())
                 ? ReferencedObjects.of(manifest.content())
                         .streamKeys()
                         .filter(key -> !store.containsObject(key))

@@ -93,6 +93,37 @@ class ObjectAuditTest {
         assertThat(fixture.auditManifest(manifest)).containsExactly(manifest.key());
     }
 
+    @Test
+    void auditOfAnEmbeddedManifestChecksOnlyWhatFollowsTheNewestWitness() {
+        keys.addAll(fixture.writePacks(20));
+        assertThat(fixture.audit.needsWitness(
+                        fixture.createEmbeddedManifest(keys).content()))
+                .isTrue();
+        fixture.audit.verifyRecentWrites();
+        keys.addAll(fixture.writePacks(1));
+        fixture.resetCounts();
+        AuditFixture.Manifest manifest = fixture.createEmbeddedManifest(keys);
+
+        assertThat(fixture.audit.needsWitness(manifest.content())).isFalse();
+        assertThat(fixture.auditManifest(manifest)).isEmpty();
+
+        assertThat(store.listingCount).hasValue(0);
+        assertThat(store.headCount).hasValue(1);
+    }
+
+    @Test
+    void rollbackOfPacksThatTheBackgroundHasVerifiedIsFoundThroughTheNewestOne() {
+        int writeCount = store.countWrites();
+        List<String> newKeys = fixture.writePacks(3);
+        keys.addAll(newKeys);
+        fixture.audit.verifyRecentWrites();
+
+        store.rollBack(writeCount);
+
+        assertThat(fixture.auditManifest(fixture.createEmbeddedManifest(keys)))
+                .containsExactlyInAnyOrderElementsOf(newKeys);
+    }
+
     @ParameterizedTest
     @CsvSource({"4, false", "5, true"})
     void oldObjectIsFoundAtOnceIfTheBudgetCoversTheNode(int pageBudget, boolean isFound) {
@@ -137,6 +168,21 @@ class ObjectAuditTest {
         store.rollBack(4499);
 
         assertThat(fixture.takePoint(keys)).containsExactly(keys.get(4499));
+    }
+
+    @Test
+    void manifestOfAnEarlierProcessIsNoWitnessOfThatProcessesLaterPacks() {
+        AuditFixture.Manifest manifest = fixture.writeManifest(keys);
+        int writeCount = store.countWrites();
+        List<String> laterKeys = fixture.writePacks(1);
+        keys.addAll(laterKeys);
+        fixture.restartAgent(store);
+        assertThat(fixture.auditManifest(manifest)).isEmpty();
+        fixture.prepareAttempt(keys);
+
+        store.rollBack(writeCount);
+
+        assertThat(fixture.takePoint(keys)).isEqualTo(laterKeys);
     }
 
     @Test

@@ -28,6 +28,7 @@ import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.repository.manifest.NodeManifestReader;
 import io.schemafence.repository.manifest.ReferencedObjects;
+import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MemoryObjectStore;
@@ -140,6 +141,11 @@ final class UploadFixture implements AutoCloseable {
         return new Uploader(target, getCacheDirectory(), executor, readers, Uploader.createEncoders());
     }
 
+    /** Lasts until the next restart. */
+    void joinLargeCluster() {
+        uploader.getAudit().setPageBudget(0);
+    }
+
     Path getCacheDirectory() {
         return directory.resolve("cache-" + cacheNumber);
     }
@@ -239,7 +245,9 @@ final class UploadFixture implements AutoCloseable {
                 .isEqualTo(entries.stream().mapToLong(DataEntry::getFilesCount).sum());
         assertThat(ReferencedObjects.of(manifest).streamKeys().collect(Collectors.toSet()))
                 .isEqualTo(Stream.concat(
-                                manifest.getSegmentsList().stream().map(SegmentReference::getIndex),
+                                manifest.getSegmentsList().stream()
+                                        .map(SegmentReference::getIndex)
+                                        .filter(index -> !SegmentReader.isInline(index)),
                                 entries.stream()
                                         .flatMap(entry -> DataEntries.listExtents(entry).stream())
                                         .map(Extent::getBlob))

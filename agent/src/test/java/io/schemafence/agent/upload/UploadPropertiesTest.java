@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.schemafence.agent.validation.Crc32Combiner;
+import io.schemafence.repository.manifest.SegmentReader;
 import io.schemafence.store.StoreException;
 import io.schemafence.store.StoredObject;
 import java.io.IOException;
@@ -35,6 +36,28 @@ class UploadPropertiesTest {
                     fixture.cleanUp(backup);
                 }
                 fixture.assertRestoresNode(backup);
+            }
+        }
+    }
+
+    @Property(tries = 8, seed = "3", shrinking = ShrinkingMode.OFF)
+    void backupsWithInlineSegmentsRestoreTheNode(@ForAll long seed) throws Exception {
+        Random random = new Random(seed);
+        try (UploadFixture fixture = new UploadFixture(seed)) {
+            for (int round = 0; round < 20; round++) {
+                if (random.nextInt(4) == 0) {
+                    fixture.restartAgent(random.nextBoolean());
+                }
+                fixture.joinLargeCluster();
+                fixture.node.removeSstable("s" + random.nextInt(20));
+                fixture.node.writeSstable("s" + round, 1 + random.nextInt(1000));
+
+                UploadFixture.Backup backup = fixture.backUp();
+                fixture.cleanUp(backup);
+
+                fixture.assertRestoresNode(backup);
+                assertThat(backup.manifest().getSegmentsList())
+                        .anyMatch(segment -> SegmentReader.isInline(segment.getIndex()));
             }
         }
     }

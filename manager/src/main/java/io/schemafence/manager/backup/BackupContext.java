@@ -54,6 +54,9 @@ final class BackupContext {
     /** The time to which a recovery point's uploads are paced. It adds to the age of the newest point. */
     private static final long POINT_UPLOAD_MILLIS = 3_000;
 
+    /** For all nodes together. An agent stores a larger manifest by itself. */
+    private static final int MAX_EMBEDDED_MANIFEST_BYTES = 8 << 20;
+
     final BackupDependencies dependencies;
     final BackupId id;
     final String managerId;
@@ -288,6 +291,10 @@ final class BackupContext {
         if (isOptional && hasOptionalCuts) {
             request.setMaxPinBytes(WaitPolicy.MAX_PIN_BYTES);
         }
+        // Otherwise the node may wait long for others, and should then count even if it dies: see NodeAudit.
+        if (isOptional && waits.shortWaits() && isLargeCluster(nodeCount)) {
+            request.setMaxEmbeddedManifestBytes(MAX_EMBEDDED_MANIFEST_BYTES / nodeCount);
+        }
         return request.setBackupId(id.value())
                 .setStartUnconfirmed(!startCreated.getNow(false))
                 .setAuditPageBudget(AUDIT_PAGE_BUDGET / nodeCount)
@@ -316,6 +323,11 @@ final class BackupContext {
                 .setBackupIntervalMillis(computeIntervalMillis(sources))
                 .setAllowPackCopies(!id.isPoint())
                 .setRetentionMillis(retention.toMillis());
+    }
+
+    /** Returns whether the number of requests limits a backup of {@code nodeCount} nodes, rather than their latency. */
+    static boolean isLargeCluster(int nodeCount) {
+        return nodeCount > AUDIT_PAGE_BUDGET;
     }
 
     /** Returns twice the median age of {@code backups}, which a few held or yearly ones do not change. */

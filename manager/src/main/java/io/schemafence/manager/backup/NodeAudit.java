@@ -3,6 +3,7 @@ package io.schemafence.manager.backup;
 import com.google.common.base.Throwables;
 import io.schemafence.protocol.agent.AuditRequest;
 import io.schemafence.protocol.agent.AuditResponse;
+import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.UnusableObjects;
 import io.schemafence.protocol.id.AttemptId;
 import java.time.Duration;
@@ -14,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * One node's manifest, and the check that the repository still has its objects after the root manifest was stored.
  *
  * <p>A node that waits for others is audited early too. A later rollback that takes one of its objects also takes its
- * manifest, which the manager can check by itself, so the node counts even if it dies. Runs on the event loop.
+ * manifest, which the manager can check by itself, so the node counts even if it dies. That needs a manifest
+ * that the node has stored. Runs on the event loop.
  */
 final class NodeAudit {
     private static final Duration EARLY_AUDIT_DELAY = Duration.ofSeconds(1);
@@ -34,7 +36,9 @@ final class NodeAudit {
         this.driver = driver;
         this.attemptId = attemptId;
         this.node = node;
-        context.loop.schedule(EARLY_AUDIT_DELAY, this::auditEarly);
+        if (!node.needsEmbedding()) {
+            context.loop.schedule(EARLY_AUDIT_DELAY, this::auditEarly);
+        }
     }
 
     StoredNode getNode() {
@@ -62,7 +66,7 @@ final class NodeAudit {
     }
 
     /** Does nothing if an earlier root manifest has started the audit. The caller must check that one too. */
-    void startAudit(String rootKey) {
+    void startAudit(String rootKey, BlobReference manifest) {
         if (requested || result.isPresent()) {
             return;
         }
@@ -71,16 +75,16 @@ final class NodeAudit {
         driver.startProbes();
         if (passedEarly) {
             context.loop.schedule(context.waits.getProbeInterval(), this::checkManifest);
-            context.loop.onCompletion(callAgent(rootKey), this::recordResult, failure -> checkManifest());
+            context.loop.onCompletion(callAgent(rootKey, manifest), this::recordResult, failure -> checkManifest());
         } else {
-            driver.callAgent(() -> callAgent(rootKey), this::recordResult);
+            driver.callAgent(() -> callAgent(rootKey, manifest), this::recordResult);
         }
     }
 
     private void auditEarly() {
         if (!requested && !cancelled) {
             context.loop.onCompletion(
-                    callAgent(node.reference().getKey()),
+                    callAgent(node.reference().getKey(), node.reference()),
                     response -> {
                         if (response.getLostObjects().equals(UnusableObjects.getDefaultInstance())) {
                             passedEarly = !requested;
@@ -111,7 +115,7 @@ final class NodeAudit {
         endTime = endTime.or(() -> Optional.of(context.loop.getTime()));
     }
 
-    private CompletableFuture<AuditResponse> callAgent(String rootKey) {
+    private CompletableFuture<AuditResponse> callAgent(String rootKey, BlobReference manifest) {
         return context.dependencies
                 .agents()
                 .audit(
@@ -120,7 +124,7 @@ final class NodeAudit {
                                 .setBackupId(context.id.value())
                                 .setAttemptId(attemptId.value())
                                 .setRootKey(rootKey)
-                                .setManifest(node.reference())
+                                .setManifest(manifest)
                                 .build());
     }
 }

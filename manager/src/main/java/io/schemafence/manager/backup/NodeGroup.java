@@ -149,8 +149,7 @@ final class NodeGroup {
         String cause = cluster.hasPendingProbe(driver.getMember())
                 ? "the node has not answered since an earlier backup or recovery point left it out,"
                 : "the node was still " + activity;
-        String reason =
-                cause + " " + context.waits.getSlowNodeTimeout().toMillis() + " ms after the others gave coverage";
+        String reason = cause + " " + slowNodeRule.getLastTimeout().toMillis() + " ms after the others gave coverage";
         slowNodes.put(driver, driver.getLiveness().getFailure().orElse(reason));
         cluster.recordSilence(driver.getMember());
     }

@@ -2,11 +2,13 @@ package io.schemafence.manager.backup;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.id.WriterId;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.store.ObjectStore;
+import java.util.Map;
 
 /** Keeps the newest root manifests, which are immutable, so that a backup starts and is shown without reading one. */
 public final class RootManifestCache {
@@ -27,9 +29,11 @@ public final class RootManifestCache {
         return manifest;
     }
 
-    BlobReference writeManifest(WriterId writerId, RootManifest manifest) {
-        BlobReference reference = RootManifests.write(store, writerId, manifest);
-        manifests.put(reference, manifest);
-        return reference;
+    /** See {@link RootManifests#writeWithNodes}. */
+    RootManifests.StoredRoot writeManifest(
+            WriterId writerId, RootManifest manifest, Map<ByteString, ByteString> embeddedByHostId) {
+        RootManifests.StoredRoot root = RootManifests.writeWithNodes(store, writerId, manifest, embeddedByHostId);
+        manifests.put(root.reference(), root.manifest());
+        return root;
     }
 }

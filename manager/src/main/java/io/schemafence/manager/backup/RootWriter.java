@@ -1,5 +1,7 @@
 package io.schemafence.manager.backup;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.schemafence.manager.coverage.LossRecorder;
 import io.schemafence.protocol.agent.AuditResponse;
 import io.schemafence.protocol.error.AgentException;
@@ -19,10 +21,13 @@ import io.schemafence.store.StoreErrorKind;
 import io.schemafence.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -55,19 +60,30 @@ final class RootWriter {
         if (audits.size() < stored.size()) {
             return Optional.empty();
         }
-        BackupOutcome timed = outcome.withManifest(addStepTimes(outcome.manifest()));
+        RootManifest timed = addStepTimes(outcome.manifest());
         context.awaitDurableStart();
         // This precedes the commit, because later backups reuse this one and so cannot notice the same objects.
         context.dependencies.suspects().recordSuspects(context.managerId, context.getSuspectObjects());
         CompletableFuture<LossRecorder.Report> lossReport = context.checkLosses(outcome.manifest());
-        BlobReference root = context.awaitResult(CompletableFuture.supplyAsync(
-                () -> context.dependencies.rootManifests().writeManifest(context.writerId, timed.manifest()),
+        Map<ByteString, ByteString> embedded = stored.stream()
+                .filter(StoredNode::needsEmbedding)
+                .collect(Collectors.toMap(node -> node.manifest().getHostId(), StoredNode::content));
+        RootManifests.StoredRoot root = context.awaitResult(CompletableFuture.supplyAsync(
+                () -> context.dependencies.rootManifests().writeManifest(context.writerId, timed, embedded),
                 context.dependencies.storeExecutor()));
-        rootKeys.add(root.getKey());
+        String rootKey = root.reference().getKey();
+        rootKeys.add(rootKey);
 
         progress.beginStep("audit");
-        audits.forEach(audit -> audit.startAudit(root.getKey()));
-        CompletableFuture<AuditedBackup> checked = checkMetadata(timed, root, lossReport);
+        Map<ByteString, SavedNode> savedByHostId = Maps.uniqueIndex(
+                root.manifest().getNodesList(), node -> node.getNode().getHostId());
+        for (NodeAudit audit : audits) {
+            SavedNode saved = Objects.requireNonNull(
+                    savedByHostId.get(audit.getNode().manifest().getHostId()));
+            audit.startAudit(rootKey, saved.getManifest());
+        }
+        CompletableFuture<AuditedBackup> checked =
+                checkMetadata(outcome.withManifest(root.manifest()), root.reference(), lossReport);
         nodes.awaitAudits();
         AuditedBackup backup = context.awaitResult(checked);
         checkResults(audits, nodes.listAudits(stored));

@@ -33,15 +33,19 @@ import java.util.stream.Stream;
 final class SlowNodeRule {
     private static final int EVALUATIONS_PER_TIMEOUT = 10;
 
+    /** Some node of a large cluster is slow at most steps, so the steps after the first full wait get this fraction of it. */
+    private static final int REPEATED_TIMEOUT_DIVISOR = 5;
+
     private final BackupContext context;
     private final EventLoop loop;
     private final Collection<NodeDriver> drivers;
-    private final Duration timeout;
     private final Cluster cluster;
 
     /** The nodes that were silent before this backup, until the rule has once tried to go on without them. */
     private final Set<NodeDriver> silentNodes = new HashSet<>();
 
+    private Duration timeout;
+    private Duration lastTimeout;
     private boolean enabled;
     private boolean capturing;
     private Optional<CapturedMetadata> placement = Optional.empty();
@@ -53,7 +57,13 @@ final class SlowNodeRule {
         loop = context.loop;
         cluster = context.dependencies.cluster();
         timeout = context.waits.getSlowNodeTimeout();
+        lastTimeout = timeout;
         enabled = context.waits.shortWaits();
+    }
+
+    /** Returns the timeout with which {@link #awaitStep} has last ended a wait. */
+    Duration getLastTimeout() {
+        return lastTimeout;
     }
 
     void disableRule() {
@@ -100,6 +110,10 @@ final class SlowNodeRule {
             } else if (loop.hasElapsed(timeout, startTime)) {
                 List<NodeDriver> ended = selectNodes(endTimes, loop.getTime().minus(timeout));
                 if (!ended.equals(evaluated) && areSufficient(ended)) {
+                    lastTimeout = timeout;
+                    if (BackupContext.isLargeCluster(drivers.size())) {
+                        timeout = context.waits.getSlowNodeTimeout().dividedBy(REPEATED_TIMEOUT_DIVISOR);
+                    }
                     return false;
                 }
                 evaluated = ended;

@@ -1,5 +1,6 @@
 package io.schemafence.repository.cleanup;
 
+import com.google.common.collect.Maps;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RootManifest;
@@ -11,6 +12,7 @@ import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.ObjectNotFoundException;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +32,8 @@ record BackupReferences(
         boolean isProtected,
         String rootKey,
         List<String> schemaKeys,
-        Map<HostId, BlobReference> nodeManifests) {
+        Map<HostId, BlobReference> nodeManifests,
+        Map<HostId, NodeManifest> loadedManifests) {
     static Optional<BackupReferences> read(ObjectStore store, BackupEntry backup, boolean isProtected) {
         return read(
                 store,
@@ -50,7 +53,17 @@ record BackupReferences(
                         isProtected,
                         reference.getKey(),
                         RootManifests.getReferencedKeys(root),
-                        getNodeManifests(root)));
+                        getNodeManifests(root),
+                        Map.of()));
+    }
+
+    /** Returns these references with the node manifests that a deletion of the root manifest's object would remove. */
+    BackupReferences loadEmbeddedManifests(ObjectStore store) {
+        Map<HostId, NodeManifest> loaded = new HashMap<>();
+        Maps.filterValues(nodeManifests, NodeManifests::isEmbedded)
+                .forEach((hostId, reference) ->
+                        readNodeManifest(store, reference).ifPresent(manifest -> loaded.put(hostId, manifest)));
+        return new BackupReferences(failureFactory, isProtected, rootKey, schemaKeys, nodeManifests, loaded);
     }
 
     /** Adds the references under {@code backups/} to {@code sweep}. */
@@ -63,10 +76,14 @@ record BackupReferences(
         BlobReference reference = nodeManifests.get(hostId);
         if (reference != null) {
             Optional<NodeManifest> manifest =
-                    readManifest(failureFactory, isProtected, () -> NodeManifests.read(store, reference));
+                    Optional.ofNullable(loadedManifests.get(hostId)).or(() -> readNodeManifest(store, reference));
             manifest.ifPresent(present ->
                     sweep.markManifest(reference.getKey(), isProtected).addAll(present));
         }
+    }
+
+    private Optional<NodeManifest> readNodeManifest(ObjectStore store, BlobReference reference) {
+        return readManifest(failureFactory, isProtected, () -> NodeManifests.read(store, reference));
     }
 
     private static Map<HostId, BlobReference> getNodeManifests(RootManifest root) {

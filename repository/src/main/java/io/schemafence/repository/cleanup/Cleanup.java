@@ -261,7 +261,11 @@ public final class Cleanup {
                                 executor, plan.protectedBackups(), backup -> BackupReferences.read(store, backup, true))
                                 .stream(),
                         StoreTasks.mapConcurrently(
-                                executor, plan.releasedBackups(), backup -> BackupReferences.read(store, backup, false))
+                                executor,
+                                plan.releasedBackups(),
+                                backup -> BackupReferences.read(store, backup, false)
+                                        .map(released ->
+                                                isExpiryRecorded ? released : released.loadEmbeddedManifests(store)))
                                 .stream())
                 .flatMap(Optional::stream)
                 .toList();

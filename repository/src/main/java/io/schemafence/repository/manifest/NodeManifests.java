@@ -40,6 +40,11 @@ public final class NodeManifests {
         return Blobs.createReference(key, 0, bytes);
     }
 
+    /** Returns whether {@code reference} names a part of a root manifest's object. */
+    public static boolean isEmbedded(BlobReference reference) {
+        return reference.getKey().startsWith(ObjectKeys.BACKUPS_PREFIX);
+    }
+
     /** Returns the bytes that the methods of this class store for {@code manifest}. */
     public static byte[] encodeManifest(NodeManifest manifest) {
         if (manifest.getLogRunsCount() > 0) {

@@ -1,9 +1,11 @@
 package io.schemafence.repository.manifest;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.Extent;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.RootManifestOrBuilder;
+import io.schemafence.protocol.format.SavedNode;
 import io.schemafence.protocol.format.TableProblem;
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.TableId;
@@ -12,10 +14,13 @@ import io.schemafence.protocol.selection.TableSelection;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
+import io.schemafence.store.ObjectWrites;
 import io.schemafence.store.StoreException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,11 +37,47 @@ public final class RootManifests {
 
     /** Like {@link #write(ObjectStore, RootManifest)}, but under the prefix of {@code writerId}. */
     public static BlobReference write(ObjectStore store, WriterId writerId, RootManifest manifest) {
-        Supplier<String> keyFactory = () -> ObjectKeys.createBackupKey(writerId, "root");
-        return Blobs.writeMessage(
-                store,
-                keyFactory,
-                manifest.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+        return writeWithNodes(store, writerId, manifest, Map.of()).reference();
+    }
+
+    /** A root manifest as it was stored. */
+    public record StoredRoot(BlobReference reference, RootManifest manifest) {}
+
+    /**
+     * Like {@link #write(ObjectStore, WriterId, RootManifest)}, but the object begins with node manifests, which the stored
+     * root manifest then references.
+     *
+     * @param embeddedByHostId the encoded manifests of some of the nodes
+     */
+    public static StoredRoot writeWithNodes(
+            ObjectStore store, WriterId writerId, RootManifest manifest, Map<ByteString, ByteString> embeddedByHostId) {
+        Map<String, StoredRoot> rootsByKey = new ConcurrentHashMap<>();
+        String storedKey =
+                ObjectWrites.writeWithCopy(store, () -> ObjectKeys.createBackupKey(writerId, "root"), key -> {
+                    RootManifest.Builder root = manifest.toBuilder().setFormatVersion(FORMAT_VERSION);
+                    ByteString content = ByteString.EMPTY;
+                    for (SavedNode.Builder node : root.getNodesBuilderList()) {
+                        ByteString embedded =
+                                embeddedByHostId.get(node.getNode().getHostId());
+                        if (embedded != null) {
+                            node.setManifest(Blobs.createReference(key, content.size(), embedded.toByteArray()));
+                            content = content.concat(embedded);
+                        }
+                    }
+                    RootManifest stored = root.build();
+                    byte[] frame = Blobs.compress(stored.toByteArray());
+                    rootsByKey.put(key, new StoredRoot(Blobs.createReference(key, content.size(), frame), stored));
+                    return content.concat(ByteString.copyFrom(frame)).toByteArray();
+                });
+        return Objects.requireNonNull(rootsByKey.get(storedKey));
+    }
+
+    /** Returns the node manifests that are in the object of {@code manifest} itself. */
+    public static List<BlobReference> listEmbeddedManifests(RootManifest manifest) {
+        return manifest.getNodesList().stream()
+                .map(SavedNode::getManifest)
+                .filter(NodeManifests::isEmbedded)
+                .toList();
     }
 
     /**

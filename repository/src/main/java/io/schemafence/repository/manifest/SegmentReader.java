@@ -15,6 +15,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.CorruptObjectException;
+import io.schemafence.store.MemoryObjectStore;
 import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreException;
@@ -50,7 +51,12 @@ public final class SegmentReader {
     }
 
     /** Reads the segment's index with one request. */
-    public static SegmentReader open(ObjectStore store, BlobReference indexReference) {
+    public static SegmentReader open(ObjectStore repository, BlobReference indexReference) {
+        ObjectStore store = repository;
+        if (isInline(indexReference)) {
+            store = new MemoryObjectStore();
+            store.put(indexReference.getKey(), indexReference.getInlineObject().toByteArray());
+        }
         SegmentIndex index = Blobs.readMessage(store, indexReference, SegmentIndex.parser());
         long blockEntryCount = index.getBlocksList().stream()
                 .mapToLong(BlockReference::getEntryCount)
@@ -69,6 +75,11 @@ public final class SegmentReader {
         BitSet live = BitSet.valueOf(reference.getDeadEntries().toByteArray()).get(0, entryCount);
         live.flip(0, entryCount);
         return live;
+    }
+
+    /** Returns whether {@code indexReference} holds its whole segment, which is then no object of the repository. */
+    public static boolean isInline(BlobReference indexReference) {
+        return !indexReference.getInlineObject().isEmpty();
     }
 
     public SegmentIndex getIndex() {

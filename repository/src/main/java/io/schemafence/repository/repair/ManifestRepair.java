@@ -79,7 +79,10 @@ final class ManifestRepair {
 
     private boolean repairRoot(BackupEntry backup) {
         BlobReference reference = backup.requireResult().rootManifest();
-        if (!repairBlobs(reference)) {
+        if (!repairObject(reference.getKey(), candidate -> {
+            RootManifests.listEmbeddedManifests(RootManifests.read(candidate, reference))
+                    .forEach(blob -> Blobs.read(candidate, blob));
+        })) {
             return false;
         }
         RootManifest root = RootManifests.read(store, reference);

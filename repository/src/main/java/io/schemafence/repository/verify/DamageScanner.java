@@ -15,6 +15,7 @@ import io.schemafence.repository.catalog.BackupEntry;
 import io.schemafence.repository.catalog.CatalogState;
 import io.schemafence.repository.catalog.Damage;
 import io.schemafence.repository.catalog.RecoveryPoints;
+import io.schemafence.repository.manifest.NodeManifests;
 import io.schemafence.repository.manifest.ReferencedObjects;
 import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.pack.Blobs;
@@ -175,6 +176,11 @@ public final class DamageScanner {
         root.getNodesList()
                 .forEach(node ->
                         nodeManifests.put(HostId.fromBytes(node.getNode().getHostId()), node.getManifest()));
+        nodeManifests.forEach((hostId, manifest) -> {
+            if (NodeManifests.isEmbedded(manifest) && suspects.isSuspect(manifest.getKey())) {
+                suspects.runCheck(() -> Blobs.read(store, manifest), key -> damage.addNode(key, hostId));
+            }
+        });
         nodeManifests.keySet().retainAll(hostIds);
         return new ScannedBackup(damage, root.getSchema(), nodeManifests);
     }

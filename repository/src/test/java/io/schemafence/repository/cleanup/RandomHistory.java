@@ -2,6 +2,7 @@ package io.schemafence.repository.cleanup;
 
 import static io.schemafence.repository.catalog.CatalogFixture.HOSTS;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.BlobReference;
 import io.schemafence.protocol.format.NodeManifest;
 import io.schemafence.protocol.format.RingNode;
@@ -217,9 +218,10 @@ public final class RandomHistory {
         missingHosts.forEach(
                 hostId -> dataKeys.get(id).removeIf(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId))));
         RootManifest.Builder root = RootManifest.newBuilder().setBackupId(id.value());
+        Map<ByteString, ByteString> embedded = new HashMap<>();
         HOSTS.stream()
                 .filter(hostId -> !missingHosts.contains(hostId))
-                .forEach(hostId -> root.addNodes(writeNode(id, hostId)));
+                .forEach(hostId -> root.addNodes(writeNode(id, hostId, embedded)));
         dataKeys.get(id).stream()
                 .filter(key -> key.startsWith(ObjectKeys.BACKUPS_PREFIX))
                 .map(key -> Blobs.createReference(key, 0, new byte[1]))
@@ -227,29 +229,33 @@ public final class RandomHistory {
                         .addLayersBuilder()
                         .setDefinitions(layer)
                         .setCql(layer));
-        BlobReference reference = RootManifests.write(store, root.build());
+        BlobReference reference =
+                RootManifests.writeWithNodes(store, id, root.build(), embedded).reference();
         manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
         fixture.append(CatalogFixture.createCommit(
                 id, BackupStatus.RESTORABLE, missingHosts, reference, sessions.toArray(SessionId[]::new)));
     }
 
-    private SavedNode writeNode(BackupId id, HostId hostId) {
+    /** Adds the manifest of the last node to {@code embedded}, and stores the others. */
+    private SavedNode writeNode(BackupId id, HostId hostId, Map<ByteString, ByteString> embedded) {
         ReferencedObjects objects = new ReferencedObjects();
         dataKeys.get(id).stream()
                 .filter(key -> key.startsWith(ObjectKeys.getNodePrefix(hostId)))
                 .forEach(objects::add);
-        BlobReference reference = NodeManifests.write(
-                store,
-                NodeManifest.newBuilder()
-                        .setBackupId(id.value())
-                        .setHostId(hostId.toBytes())
-                        .addAllObjects(objects.toSeries())
-                        .build());
-        manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
-        return SavedNode.newBuilder()
-                .setNode(RingNode.newBuilder().setHostId(hostId.toBytes()))
-                .setManifest(reference)
+        NodeManifest manifest = NodeManifest.newBuilder()
+                .setBackupId(id.value())
+                .setHostId(hostId.toBytes())
+                .addAllObjects(objects.toSeries())
                 .build();
+        SavedNode.Builder node =
+                SavedNode.newBuilder().setNode(RingNode.newBuilder().setHostId(hostId.toBytes()));
+        if (hostId.equals(HOSTS.get(HOSTS.size() - 1))) {
+            embedded.put(hostId.toBytes(), ByteString.copyFrom(NodeManifests.encodeManifest(manifest)));
+            return node.build();
+        }
+        BlobReference reference = NodeManifests.write(store, manifest);
+        manifestKeys.get(id).addAll(List.of(reference.getKey(), MetadataCopies.getCopyKey(reference.getKey())));
+        return node.setManifest(reference).build();
     }
 
     private List<HostId> selectHosts(int oneIn) {

@@ -95,7 +95,8 @@ class RepositoryRepairTest {
         Map<String, byte[]> objects = copyObjects("");
         List<String> keys =
                 objects.keySet().stream().filter(key -> !key.contains("/pack-")).toList();
-        assertThat(keys).hasSize(14 * 2 + 2 + 7 * 4 * 2);
+        // Each root manifest embeds one of the three node manifests.
+        assertThat(keys).hasSize(14 * 2 + 2 + 7 * 3 * 2);
         for (String key : keys) {
             for (Runnable damage :
                     List.<Runnable>of(() -> store.delete(List.of(key)), () -> store.put(key, new byte[90]))) {

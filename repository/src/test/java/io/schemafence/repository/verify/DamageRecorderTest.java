@@ -24,9 +24,11 @@ import io.schemafence.repository.manifest.RootManifests;
 import io.schemafence.repository.manifest.SegmentWriter;
 import io.schemafence.repository.pack.Blobs;
 import io.schemafence.repository.schema.SchemaStore;
+import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +45,7 @@ class DamageRecorderTest {
     private final String packKey = ObjectKeys.createNodeKey(HOST, first, "pack") + "-0";
     private BlobReference segmentIndex;
     private SchemaReference schema;
+    private boolean embedsManifests;
 
     @BeforeEach
     void commitFirstBackup() {
@@ -105,6 +108,44 @@ class DamageRecorderTest {
     }
 
     @Test
+    void embeddedNodeManifestThatIsCorruptInBothCopiesIsDamage() {
+        embedsManifests = true;
+        BackupId id = commitBackup(fixture.startBackup(TableSelection.ALL), ByteString.EMPTY);
+        String rootKey = fixture.getCatalog()
+                .read()
+                .getBackup(id)
+                .requireResult()
+                .rootManifest()
+                .getKey();
+        byte[] content = store.get(rootKey);
+        content[10]++;
+
+        store.put(rootKey, content);
+        recorder.recordDamage("tester", List.of(rootKey));
+        assertThat(getStatus(id)).isEqualTo(BackupStatus.RESTORABLE);
+
+        store.put(MetadataCopies.getCopyKey(rootKey), content);
+        recorder.recordDamage("tester", List.of(rootKey));
+        assertThat(getStatus(id)).isEqualTo(BackupStatus.DAMAGED);
+        assertThat(getStatus(first)).isEqualTo(BackupStatus.RESTORABLE);
+    }
+
+    @Test
+    void corruptPackMarksABackupWithAnEmbeddedNodeManifest() {
+        embedsManifests = true;
+        BackupId id = commitBackup(fixture.startBackup(TableSelection.ALL), ByteString.EMPTY);
+
+        corruptSecondTable();
+
+        assertThat(fixture.getCatalog()
+                        .read()
+                        .getBackup(id)
+                        .getUnrestorableTables()
+                        .getGlobs())
+                .containsExactly("shop.table_1");
+    }
+
+    @Test
     void missingSegmentAffectsAllTables() {
         store.delete(List.of(segmentIndex.getKey()));
         recorder.recordDamage("tester", List.of(segmentIndex.getKey()));
@@ -161,7 +202,19 @@ class DamageRecorderTest {
                 .getNodeBuilder()
                 .setHostId(HOST.toBytes());
         recorder.appendCommit((BackupEvents.BackupCommitted) CatalogFixture.createCommit(
-                id, BackupStatus.RESTORABLE, List.of(), RootManifests.write(store, root.build())));
+                id,
+                BackupStatus.RESTORABLE,
+                List.of(),
+                RootManifests.writeWithNodes(
+                                store,
+                                id,
+                                root.build(),
+                                embedsManifests
+                                        ? Map.of(
+                                                HOST.toBytes(),
+                                                ByteString.copyFrom(NodeManifests.encodeManifest(manifest.build())))
+                                        : Map.of())
+                        .reference()));
         return id;
     }
 

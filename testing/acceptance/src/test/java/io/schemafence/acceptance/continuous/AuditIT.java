@@ -3,6 +3,7 @@ package io.schemafence.acceptance.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
@@ -82,6 +83,29 @@ class AuditIT {
         store.delete(lostKeys);
 
         assertBackupIsIntact(ContinuousBackups.takeBackup(cluster));
+    }
+
+    @Test
+    @Order(2)
+    void embeddedNodeManifestIsReadFromTheCopyAndRepaired() throws IOException {
+        String backupId = await("a backup that embeds the node manifest")
+                .atMost(TIMEOUT)
+                .until(
+                        () -> ContinuousBackups.takeBackup(cluster),
+                        id -> listNodeKeys().stream().noneMatch(key -> key.contains(id + "/manifest-")));
+        String rootKey = store.list("backups/" + backupId + "/")
+                .map(StoredObject::key)
+                .filter(key -> key.matches(".*/root-\\w+"))
+                .collect(MoreCollectors.onlyElement());
+        byte[] content = store.get(rootKey);
+        byte[] corrupt = content.clone();
+        corrupt[10]++;
+        Files.write(cluster.getRepositoryDirectory().resolve(rootKey), corrupt);
+
+        assertBackupIsIntact(backupId);
+        cluster.runJson("repository", "repair");
+
+        assertThat(store.get(rootKey)).isEqualTo(content);
     }
 
     @Test
