@@ -1,5 +1,6 @@
 package io.schemafence.plugin.seal;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.schemafence.plugin.replica.LedgerFiles;
 import io.schemafence.protocol.log.Seal;
 import java.io.ByteArrayOutputStream;
@@ -41,7 +42,8 @@ final class SealFile {
         Seal seal;
         try (InputStream compressed = Files.newInputStream(path);
                 InputStream input = new GZIPInputStream(compressed)) {
-            seal = Seal.parseFrom(input);
+            // Descriptions of SSTables are compared as messages, and those of 0.3.0 have more fields.
+            seal = DiscardUnknownFieldsParser.wrap(Seal.parser()).parseFrom(input);
         }
         Files.delete(path);
         if (seal.getVersion() != VERSION) {

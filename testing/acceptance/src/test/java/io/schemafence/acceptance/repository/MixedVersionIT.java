@@ -42,7 +42,8 @@ class MixedVersionIT {
         startPreviousVersion();
         cluster.executeDdl(
                 "CREATE KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
-                "CREATE TABLE shop.orders (id int PRIMARY KEY, payload blob)");
+                "CREATE TABLE shop.orders (id int PRIMARY KEY, payload blob) WITH compaction = "
+                        + "{'class': 'SizeTieredCompactionStrategy', 'enabled': false}");
         takeBackup();
         ContinuousBackups.awaitBases(cluster);
         String initialId = takeBackup();
@@ -78,7 +79,11 @@ class MixedVersionIT {
         awaitRefusal("needs a newer version");
 
         upgradeProcess(manager);
+        // A flush that is the commit log's last event, or that falls between the two plugins, costs its table the base.
+        cluster.executeDdl("CREATE TABLE shop.later (id int PRIMARY KEY)");
         upgradeProcess(cluster.getAgent(3));
+        Polling.waitUntil(
+                "the plugin is replaced", () -> cluster.getNode(3).readLog().contains("Resumed log"));
         Polling.waitUntil(
                 "a backup has all nodes",
                 () -> attemptBackup().path("coverage").asText().equals("all"));

@@ -271,7 +271,7 @@ class DataLossIT {
         UUID id = cluster.executeCql("SELECT id FROM system_schema.tables WHERE keyspace_name = ?", keyspace)
                 .one()
                 .getUuid(0);
-        String tableId = "tid:" + Long.toHexString(id.getLeastSignificantBits());
+        String tableId = id.toString();
         for (CassandraNode node : cluster.getNodes()) {
             Path file = node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory");
             waitUntil(
