@@ -69,6 +69,10 @@ class ContinuousStreamingIT {
                 .requireSuccess();
         cluster.getNode(1).runNodetool("relocatesstables", "moved").requireSuccess();
         cluster.getNode(1).runNodetool("garbagecollect", "moved").requireSuccess();
+        // The next plugin must know of the cleanup when the ranges return.
+        cluster.getNode(1).stop();
+        cluster.getNode(1).start();
+        cluster.awaitConnectivity();
         assertRestoresFromLog("moved.items", 100);
         assertCleanedRowsAreNotRestored();
 
