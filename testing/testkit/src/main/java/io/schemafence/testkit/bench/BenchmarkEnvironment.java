@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The processes, directory and written rows of one benchmark. Closing it, from any thread, removes them all. */
 public final class BenchmarkEnvironment implements AutoCloseable {
-    private static final int NODE_PROCESSOR_COUNT = 4;
+    static final int NODE_PROCESSOR_COUNT = 4;
     private static final int LARGE_NODE_PROCESSOR_COUNT = 16;
     private static final int RANDOM_TOKEN_COUNT = 16;
     private static final double LATENCY_SIGMA = 0.5;
@@ -373,6 +373,10 @@ public final class BenchmarkEnvironment implements AutoCloseable {
                             node, settings.shape().heap(), GarbageCollector.G1)
                     .addJvmFlags("-XX:ActiveProcessorCount=" + LARGE_NODE_PROCESSOR_COUNT)
                     .putYaml("compaction_throughput", "64MiB/s"));
+        }
+        if (settings.scenario() == Scenario.CLIENT_LATENCY) {
+            cluster.configureNodes(node ->
+                    TestNodes.configureFullSizeNode(node, settings.shape().heap(), GarbageCollector.SHENANDOAH));
         }
         if (settings.scenario() == Scenario.LARGE_RESTORE) {
             long tokenSeed = 1000 * settings.seed() + (targetHasOtherTokens ? 500 : 0);

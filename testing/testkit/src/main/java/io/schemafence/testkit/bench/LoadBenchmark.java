@@ -26,6 +26,7 @@ public final class LoadBenchmark {
     private final Report report;
     private final LocalCluster source;
     private final List<Traffic.ObservedBackup> uncheckedBackups = new ArrayList<>();
+    private double maxBackupSeconds;
 
     public LoadBenchmark(BenchmarkEnvironment environment) {
         this.environment = environment;
@@ -34,6 +35,7 @@ public final class LoadBenchmark {
         source = environment.getSource();
     }
 
+    /** Restores only the slowest backup, because each restore needs a new cluster. */
     public String measureLatency() {
         runUnderTraffic(traffic -> new LatencyComparison(traffic, report, window -> {})
                 .compareWithPauses(
@@ -42,6 +44,45 @@ public final class LoadBenchmark {
                         name -> measureBackup(traffic, name),
                         new LocalPause()));
         return LatencyComparison.MEASURED_BACKUP + " s";
+    }
+
+    /**
+     * Gives each node and its agent their own processors, as on a machine of their own, and this process and the manager the
+     * rest. On a large machine, an agent would otherwise never compete with its node.
+     */
+    public void pinProcessors() {
+        int count = BenchmarkEnvironment.NODE_PROCESSOR_COUNT;
+        int nodeCount = settings.shape().nodeCount();
+        int totalCount = Runtime.getRuntime().availableProcessors();
+        checkState(
+                totalCount > nodeCount * count,
+                "%s nodes need more than %s processors, but the machine has %s",
+                nodeCount,
+                nodeCount * count,
+                totalCount);
+        for (int index = 0; index < nodeCount; index++) {
+            for (ManagedProcess process : List.of(source.getNode(index + 1), source.getAgent(index + 1))) {
+                setAffinity(process.findPid().orElseThrow(), index * count, (index + 1) * count);
+            }
+        }
+        setAffinity(source.getManager(1).findPid().orElseThrow(), nodeCount * count, totalCount);
+        setAffinity(ProcessHandle.current().pid(), nodeCount * count, totalCount);
+    }
+
+    /** A thread that ends meanwhile fails the command. */
+    private static void setAffinity(long pid, int firstProcessor, int endProcessor) {
+        Polling.waitUntil(
+                "taskset has pinned process " + pid,
+                () -> new ProcessBuilder(
+                                        "taskset",
+                                        "-apc",
+                                        firstProcessor + "-" + (endProcessor - 1),
+                                        Long.toString(pid))
+                                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                                .start()
+                                .waitFor()
+                        == 0);
     }
 
     /** Injects each fault as soon as the backup has its ID. The node is killed for good, so that fault is last and runs once. */
@@ -72,7 +113,9 @@ public final class LoadBenchmark {
         RowStream stream = environment.createStream(settings.shape().changedTableCount());
         try (RowClient client = TestNodes.openClient(source.getNode(1));
                 Traffic traffic = new Traffic(client, environment.getWrittenRows(), stream, writeRate)) {
-            traffic.startSchemaChanges();
+            if (settings.scenario() != Scenario.CLIENT_LATENCY) {
+                traffic.startSchemaChanges();
+            }
             measurement.accept(traffic);
         }
         source.close();
@@ -88,7 +131,13 @@ public final class LoadBenchmark {
     }
 
     private void measureBackup(Traffic traffic, String name) {
-        uncheckedBackups.add(traffic.observeBackup(() -> environment.measureBackup(name)));
+        Traffic.ObservedBackup backup = traffic.observeBackup(() -> environment.measureBackup(name));
+        double seconds = report.getLastSample(name + " s");
+        if (name.equals(LatencyComparison.MEASURED_BACKUP) && seconds > maxBackupSeconds) {
+            maxBackupSeconds = seconds;
+            uncheckedBackups.clear();
+            uncheckedBackups.add(backup);
+        }
     }
 
     private void measureFault(Traffic traffic, String name, Runnable fault) {

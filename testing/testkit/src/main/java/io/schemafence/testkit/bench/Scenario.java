@@ -9,6 +9,7 @@ public enum Scenario {
     MANY_TABLES(new Shape(1, 9000, 322_000_000, 3000, 10_000_000, 1000, "6g")),
     LARGE_FILES(new Shape(1, 4, 20_000_000_000L, 4, 600_000_000, 65_536, "4g")),
     LOADED(new Shape(3, 100, 500_000_000, 100, 0, 500, "4g")),
+    CLIENT_LATENCY(new Shape(3, 100, 100_000_000, 100, 0, 500, "4g")),
     CRASH(new Shape(3, 100, 1_000_000_000, 100, 0, 500, "4g")),
     FAULTS(new Shape(3, 100, 100_000_000, 100, 0, 500, "4g")),
     RESTORE(new Shape(1, 1000, 322_000_000, 100, 0, 1000, "6g")),
@@ -30,7 +31,7 @@ public enum Scenario {
 
     /** Returns whether the scenario has the mixed workload and continuous backup. */
     boolean hasTraffic() {
-        return EnumSet.of(LARGE_RESTORE, LOADED, CRASH, FAULTS, LARGE_NODE, SLOW_STORE, DIFFICULT)
+        return EnumSet.of(LARGE_RESTORE, LOADED, CLIENT_LATENCY, CRASH, FAULTS, LARGE_NODE, SLOW_STORE, DIFFICULT)
                 .contains(this);
     }
 

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             BenchCommand.ManyTables.class,
             BenchCommand.LargeFiles.class,
             BenchCommand.Loaded.class,
+            ClientLatencyCommand.class,
             BenchCommand.Faults.class,
             CrashCommand.class,
             BenchCommand.Restore.class,
