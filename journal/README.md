@@ -18,6 +18,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 
 - [The backup procedure](backup-procedure.md)
 - [Seven store requests in a row](store-rounds.md)
+- [One write for each node](requests-of-large-clusters.md)
 - [Nothing waits for one node](slow-nodes.md)
 - [What a continuous backup waits for](continuous-waits.md)
 - [What hedging and the failure detector gain](worst-case.md)

@@ -70,4 +70,5 @@ trailer or a temporarily restored archive. A false report would then have hidden
 
 A pass reads one page for each directory with a needed object. If each pack is replaced with a probability of 3% an hour, a directory keeps one for 230 hours, so a node
 needs about 1,400 directories: $1,800 a month. Real compaction replaces young files first, and was not measured. Reading the sparse directories' objects singly saves only a
-fifth. What would bound it is a listing that starts at a needed directory and continues through its neighbors. That needs a start key in `ObjectStore.list`.
+fifth. What would bound it is a listing that starts at a needed directory and continues through its neighbors. That needs a start key in `ObjectStore.list`. It would also list what only older backups need: with 720 hourly ones,
+22 times the node's objects, or 4,400 pages. So it was not built.

@@ -40,6 +40,20 @@ On three real nodes with default timeouts and three replicas of `system_auth`, o
 | A node that is a CMS member is paused | 0.80 | 0.74 and 0.85 until Cassandra marks it down, then 0.42 and 0.21 |
 | The manager is killed, and another takes over | 4.8, and 4.3 in a second run | 0.78 and 0.92 on the restarted manager |
 
+## Waiting only once
+
+A paused node cost every backup the 0.5 s until gossip marked it, and a paused agent cost it for ever. A paused seed added a hedge of 0.2 s.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the nodes that the previous backup lacked | A node that has recovered would be left out once more, and an hourly backup knows nothing of the last point |
+| Skip a node while its last cut is unanswered | An agent whose node is paused ends that call with the backup |
+| **Send a probe of a minute, and skip the node while that is pending** (8e1a1876) | Chosen. A process that resumes answers it at once. After a failed probe, a call of the new backup must fail too |
+
+On six real nodes of a loaded machine, backups took 0.90, 0.28 and 0.30 s with a paused seed agent, 0.89 and 0.42 s with a paused node, and 0.77, 0.36 and 0.35 s with a killed agent. Without a fault
+they took 0.27 to 0.50 s, and the first after each resume had every node. A killed manager's backup was restorable 4.1 s later. At 120 nodes it took 9.4 s, of which 2.3 s were agents that read the
+whole schema, because the second manager knew no version that they held. It now assumes that of the pinned backup.
+
 ## What a review found
 
 A review ran 36 backups on three real nodes, each with a node or agent paused at a random step, beside writes, transactions, truncations and schema changes. All restored right, and a

@@ -49,7 +49,8 @@ Nodes are not read at one instant: a node can be read just before it finishes, a
 records are read once more after the coordinators are idle, if any table has a recent one. A callback does not name its
 table, so a running statement makes every recently truncated table wait.
 
-A coordinator whose agent is down cannot be asked. Records more than 1 s apart are then awaited for the full 60 s. In what
+A coordinator whose agent is down cannot be asked. But it sends one message to all nodes, and each answers with that message's ID after it has written its record.
+The plugin notes those answers, and equal IDs on all nodes settle the table (c387c96d). Otherwise, as after a plugin's start, records more than 1 s apart are awaited for the full 60 s. In what
 remains, and after a statement that timed out, no node has finished a truncation between its own snapshot and the last
 one, and the statement was not acknowledged. The cluster itself returned those rows at the end of the last snapshot.
 `TruncationIT` compares the two for a statement that times out.
