@@ -7,6 +7,10 @@ whole row and with it that evidence, and a new cluster has none. Three known iss
 a source that has the table has its grants from before the drop. A keyspace is identified by its tables' IDs. A function has no identity, and keeps its saved grants.
 Sources with incomplete or separately copied roles are not used, nor those from between an adoption and its restore, whose table IDs can equal the former cluster's.
 
+The first version trusted the ID. A reviewer dropped a table, created it `WITH ID`, and took a backup: the restore of the first backup then omitted all 12 grants. No source records a table's creation.
+But a drop revokes every permission, so a source now decides a resource only if it still has one of its saved permissions with the saved timestamp, as it usually has the creator's.
+Otherwise the tombstones decide, as before.
+
 | Option | Result |
 | --- | --- |
 | Sets alone, without any tombstone. This was the plan, and about 50 lines smaller than before (estimated) | Rejected. Nothing records a `REVOKE` or `DROP ROLE` between the last source and the drop. Five passing tests have that history, and would return a revoked grant: for 30 s with points, and for a schedule's interval without them |

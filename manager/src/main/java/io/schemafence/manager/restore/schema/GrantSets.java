@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Intersects saved grants with those of later backups. Each resource is decided by the first backup that is passed and still
  * has it. A table or view is identified by its ID, and a keyspace by the ID of any of its tables. A function has no identity,
- * and keeps its saved grants.
+ * and keeps its saved grants, as does a resource that may have been dropped and created with the same ID.
  */
 public final class GrantSets {
     private final SetMultimap<String, ByteString> tableIdsByUndecidedResource;
@@ -53,6 +54,10 @@ public final class GrantSets {
                 .collect(Collectors.toSet());
         tableIdsByUndecidedResource.keySet().removeAll(decided);
         Map<List<String>, Grants.Grant> laterGrants = Maps.uniqueIndex(later.getGrantsList(), GrantSets::getKey);
+        decided.retainAll(grants.stream()
+                .filter(grant -> hasSurvivingPermission(grant, laterGrants.get(getKey(grant))))
+                .map(Grants.Grant::getResource)
+                .collect(Collectors.toSet()));
         List<Grants.Grant> retained = new ArrayList<>();
         for (Grants.Grant grant : grants) {
             Grants.Grant current = decided.contains(grant.getResource())
@@ -79,6 +84,14 @@ public final class GrantSets {
     /** Returns the number of saved permissions that a later backup lacks. */
     public int getOmittedCount() {
         return omittedCount;
+    }
+
+    /** A drop revokes every permission, so one with its saved timestamp proves that the ID was not used again. The creator's usually has it. */
+    private static boolean hasSurvivingPermission(Grants.Grant saved, Grants.@Nullable Grant later) {
+        return later != null
+                && !Collections.disjoint(
+                        saved.getPermissionTimestampsMicrosMap().entrySet(),
+                        later.getPermissionTimestampsMicrosMap().entrySet());
     }
 
     private static List<String> getKey(Grants.Grant grant) {

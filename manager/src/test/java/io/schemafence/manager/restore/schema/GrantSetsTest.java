@@ -2,6 +2,7 @@ package io.schemafence.manager.restore.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.schemafence.protocol.format.ClusterSchema;
 import io.schemafence.protocol.schema.Grants;
@@ -28,10 +29,8 @@ class GrantSetsTest {
         sets.retainGrants(collectGrants(createGrant("data/shop/items", "MODIFY")), SAVED);
 
         assertThat(sets.getGrants().getGrantsList())
-                .containsExactly(
-                        createGrant("data/shop", "ALTER"),
-                        createGrant("data/shop/orders", "SELECT"),
-                        createGrant("data/shop/items", "MODIFY"));
+                .map(grant -> grant.getResource() + " " + grant.getPermissionsList())
+                .containsExactly("data/shop [ALTER]", "data/shop/orders [SELECT]", "data/shop/items [MODIFY]");
         assertThat(sets.getOmittedCount()).isEqualTo(3);
     }
 
@@ -48,6 +47,21 @@ class GrantSetsTest {
         assertThat(sets.getGrants().getGrantsList()).isEqualTo(saved);
     }
 
+    @Test
+    void tableThatWasCreatedAgainWithItsIdDecidesNothing() {
+        List<Grants.Grant> saved = List.of(createGrant("data/shop/orders", "SELECT", "MODIFY"));
+        GrantSets sets = new GrantSets(saved, SAVED);
+
+        sets.retainGrants(
+                collectGrants(createGrant("data/shop/orders", "SELECT").toBuilder()
+                        .putPermissionTimestampsMicros("SELECT", 2)
+                        .build()),
+                SAVED);
+
+        assertThat(sets.getGrants().getGrantsList()).isEqualTo(saved);
+        assertThat(sets.getUndecidedTableIds()).isEmpty();
+    }
+
     private static ClusterSchema createSchema(Map<String, String> idsByName) {
         ClusterSchema.Builder schema = ClusterSchema.newBuilder();
         idsByName.forEach((name, id) ->
@@ -60,6 +74,7 @@ class GrantSetsTest {
                 .setRole("service")
                 .setResource(resource)
                 .addAllPermissions(List.of(permissions))
+                .putAllPermissionTimestampsMicros(Maps.toMap(List.of(permissions), permission -> 1L))
                 .build();
     }
 

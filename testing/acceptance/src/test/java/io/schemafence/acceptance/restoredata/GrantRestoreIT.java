@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +181,25 @@ class GrantRestoreIT {
                 .as("interval between the drop and the creation")
                 .isGreaterThan(Duration.ofSeconds(5));
         assertThat(listPermissions("reviewer")).containsExactly("SELECT <table awaited.orders>");
+    }
+
+    @Test
+    void laterTableWithTheSameIdTakesNoGrantAway() {
+        String backupId = createAndBackUpTable("reused", "tester");
+        UUID tableId = executeOnFirstNode("SELECT id FROM system_schema.tables WHERE keyspace_name = 'reused'")
+                .one()
+                .getUuid(0);
+        executeStatements(
+                "DROP TABLE reused.orders", "CREATE TABLE reused.orders (id int PRIMARY KEY) WITH ID = " + tableId);
+        cluster.awaitSchemaAgreement();
+        awaitRevocation("tester");
+        cluster.runJson("backup", "--include", "reused.*");
+        executeStatements("DROP TABLE reused.orders");
+        cluster.awaitSchemaAgreement();
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(listPermissions("tester")).containsExactly("SELECT <table reused.orders>");
     }
 
     @Test
