@@ -16,4 +16,8 @@ A time or an epoch is one more `SourceName`, whose neighbours `Sources.readNewes
 | One restore for each source, all planned before the first starts | Chosen. The manager splits the request, so API clients get the same parts. The parts are not atomic, and each is planned twice |
 | Bisection over the points for `list --table` | It misses a table that was created and dropped between two probes, which is the case that matters. All points are read concurrently: an entry, a root manifest and any new schema layer each |
 
+**A wrong first rule.** It matched a table by its ID and truncation record. A reviewer dropped an omitted table and created it `WITH id`: `latest-point` returned the dropped table's row.
+After an `ALTER TABLE`, it created the old columns. A point now records, for each table that it omits, an epoch after which Cassandra has not changed the definition, and the earlier source must have reached that epoch.
+Restoring the old rows under the new definition was not tried.
+
 **Not done.** `catalog` is still one package. Its rules change a package-private `Transition`, and `CatalogState` dispatches to them, so packages by subject would form cycles.

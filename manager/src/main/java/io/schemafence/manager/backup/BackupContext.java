@@ -211,6 +211,16 @@ final class BackupContext {
         return DroppedByRestore.findTables(state, current, metadata.schema(), parameters.selection());
     }
 
+    /** Returns the schema epoch of the oldest source that may stand in for a table which this recovery point omits, or 0 for a backup. */
+    long getOldestSubstituteEpoch() {
+        return writerId.equals(id)
+                ? 0
+                : pinnedSchemas.stream()
+                        .mapToLong(SchemaReference::getEpoch)
+                        .min()
+                        .orElse(0);
+    }
+
     /** Returns the runs of plugins that are known to have started before this backup. */
     Set<Long> getEarlierRunIds() {
         return Set.copyOf(earlierRunIds);

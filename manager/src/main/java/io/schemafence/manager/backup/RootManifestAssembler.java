@@ -23,6 +23,8 @@ import io.schemafence.protocol.id.BackupId;
 import io.schemafence.protocol.id.Epoch;
 import io.schemafence.protocol.id.HostId;
 import io.schemafence.protocol.id.TableId;
+import io.schemafence.protocol.plugin.CaptureSchemaResponse;
+import io.schemafence.protocol.plugin.ChangedTable;
 import io.schemafence.protocol.plugin.ClusterMember;
 import io.schemafence.protocol.plugin.NodeState;
 import io.schemafence.protocol.selection.TableSelection;
@@ -102,6 +104,7 @@ final class RootManifestAssembler {
                 new BackupTables(fenced.metadata(), selection, Maps.uniqueIndex(droppedTables, TableDefinition::getId));
         root.addAllTableProblems(filterProblems(TableProblems.findProblems(id, tables, fenced, nodes)));
 
+        addDefinitionEpochs(root);
         addRejectedDefinitions(root);
         addCoverage(
                 root,
@@ -123,6 +126,15 @@ final class RootManifestAssembler {
                                 .findTable(problem.getTableId())
                                 .isEmpty())
                 .toList();
+    }
+
+    private void addDefinitionEpochs(RootManifest.Builder root) {
+        CaptureSchemaResponse capture = fenced.metadata().response();
+        Map<ByteString, Long> epochs = capture.getChangedTablesList().stream()
+                .collect(Collectors.toMap(ChangedTable::getTableId, ChangedTable::getEpoch));
+        root.getTableProblemsBuilderList()
+                .forEach(problem -> problem.setUnchangedSinceEpoch(
+                        epochs.getOrDefault(problem.getTableId(), capture.getChangedAfterEpoch())));
     }
 
     private boolean isLive(ByteString tableId) {

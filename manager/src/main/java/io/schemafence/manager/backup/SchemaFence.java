@@ -105,6 +105,7 @@ final class SchemaFence {
         }
         CaptureSchemaRequest request = SchemaCapturer.createRequest(minimumEpoch, context.getRequestEpoch())
                 .setRunBarrier(true)
+                .setChangedAfterEpoch(context.getOldestSubstituteEpoch())
                 .setOldestSnapshotEpoch(snapshots.stream()
                         .mapToLong(snapshot -> snapshot.stateBefore().getEpoch())
                         .min()

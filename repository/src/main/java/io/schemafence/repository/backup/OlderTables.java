@@ -52,7 +52,7 @@ public record OlderTables(List<Group> groups, List<String> refusals) {
 
     /**
      * Matches the tables of {@code selection} by their IDs, so that none returns that was dropped since. A table whose truncation
-     * record has changed gets no source.
+     * record or definition has changed gets no source.
      */
     public static OlderTables findSources(
             ObjectStore store, CatalogState state, BackupEntry point, RootManifest root, TableSelection selection) {
@@ -100,9 +100,9 @@ public record OlderTables(List<Group> groups, List<String> refusals) {
                         missing.remove(id);
                     } else if (mayHoldTable(source, name) && Sources.holdsTable(source, earlier, table)) {
                         missing.remove(id);
-                        if (isTruncatedBetween(earlier, root, id)) {
-                            refusals.add(name + " may have been truncated since " + source.id()
-                                    + ", the last source that holds it; name that by its ID");
+                        if (isTruncatedBetween(earlier, root, id) || mayBeChangedBetween(earlier, root, id)) {
+                            refusals.add(name + " may have been truncated, altered or created again since "
+                                    + source.id() + ", the last source that holds it; name that by its ID");
                         } else {
                             tables.add(table);
                         }
@@ -128,6 +128,14 @@ public record OlderTables(List<Group> groups, List<String> refusals) {
         return schema.listViews().stream()
                 .filter(view -> ids.contains(view.getView().getBaseTableId()))
                 .toList();
+    }
+
+    /** {@code CREATE TABLE} accepts the ID of a dropped table, so an equal definition proves nothing. */
+    private static boolean mayBeChangedBetween(RootManifest earlier, RootManifest later, ByteString tableId) {
+        return later.getTableProblemsList().stream()
+                .filter(problem -> problem.getTableId().equals(tableId) && OMISSIONS.contains(problem.getKind()))
+                .mapToLong(TableProblem::getUnchangedSinceEpoch)
+                .anyMatch(epoch -> epoch == 0 || epoch > earlier.getSchema().getEpoch());
     }
 
     private static boolean isTruncatedBetween(RootManifest earlier, RootManifest later, ByteString tableId) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class OlderTablesTest {
     private final HistoryFixture history = new HistoryFixture();
     private final Map<String, TableId> tableIds = new TreeMap<>(Map.of("orders", createId(1), "items", createId(2)));
+    private final Map<String, Long> definitionEpochs = new TreeMap<>();
     private final Map<String, Long> truncations = new TreeMap<>();
 
     @Test
@@ -55,6 +56,17 @@ class OlderTablesTest {
 
         assertThat(indexTables(older)).isEqualTo(Map.of(backup, List.of("shop.items")));
         assertThat(older.refusals()).singleElement().asString().contains("shop.orders", "truncated", backup.value());
+    }
+
+    @Test
+    void tableThatWasAlteredOrCreatedAgainWithItsIdIsRefused() {
+        BackupId backup = addBackup();
+        definitionEpochs.put("orders", 8L);
+
+        OlderTables older = findSources("items", "orders");
+
+        assertThat(indexTables(older)).isEqualTo(Map.of(backup, List.of("shop.items")));
+        assertThat(older.refusals()).singleElement().asString().contains("shop.orders", "created again");
     }
 
     @Test
@@ -106,6 +118,7 @@ class OlderTablesTest {
                     .setKeyspace("shop")
                     .setTable(name)
                     .setKind(TableProblem.Kind.OMITTED_FROM_POINT)
+                    .setUnchangedSinceEpoch(definitionEpochs.getOrDefault(name, 7L))
                     .setPreventsRestore(true);
         }
         return root.build();
