@@ -26,8 +26,9 @@ removed it from those without one. Two classes now compare audits without sessio
 **Faults on the log.** Interrupted uploads and corrupt objects were tested mostly on snapshots. `ContinuousBackupIT` now also resets the connection or kills the agent within
 the upload of a run, and corrupts an encrypted pack of a run or a base, and the runs' indexes. None of these showed a bug.
 
-**Left.** `ManagerFailoverIT`, `CatalogIntegrityIT`, `OwnershipIT`, `RollingUpgradeIT` and `StoredHistoryIT` assume an idle repository. `EncryptedS3IT`,
+**Left.** `ManagerFailoverIT`, `CatalogIntegrityIT`, `OwnershipIT` and `StoredHistoryIT` assume an idle repository.
 `RestoreEstimateIT` and `TableLayoutIT` bound the bytes of files. They run only with snapshots.
+`EncryptedS3IT` and `RollingUpgradeIT` later passed unchanged with a point every 2 s and processes paused at random, and now use the log. `OwnershipIT` failed that trial at its count of the objects that a cleanup deletes.
 
 `CrashCampaignIT` and `ContinuityCampaignIT` restore points under faults in each build. `ContinuousCampaignIT` takes and restores points only with `campaign.window.seconds`. At first it inherited the window of 24 h, and an
 independent reader noticed that its cleanups then had almost nothing to delete.

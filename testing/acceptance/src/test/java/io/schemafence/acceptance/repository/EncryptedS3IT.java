@@ -3,7 +3,6 @@ package io.schemafence.acceptance.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemafence.acceptance.AcceptanceFixture;
-import io.schemafence.acceptance.SnapshotMode;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.repository.encryption.Keysets;
 import io.schemafence.store.ObjectKeys;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Client-side encryption, from key creation to restore, on S3. */
-@SnapshotMode
 class EncryptedS3IT {
     @RegisterExtension
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
