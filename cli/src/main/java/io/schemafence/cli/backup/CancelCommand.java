@@ -24,7 +24,13 @@ final class CancelCommand extends Subcommand {
         JsonNode operation = getClient().sendRequest(ApiCall.cancelOperation(requireNonNull(id)));
         getOutput()
                 .printResult(
-                        operation, id instanceof BackupId ? BackupText::renderSummary : RestoreText::renderSummary);
+                        operation, id instanceof BackupId ? BackupText::renderSummary : CancelCommand::renderRestore);
         return ExitCode.SUCCESS;
+    }
+
+    private static String renderRestore(JsonNode restore) {
+        return restore.has("step")
+                ? "Stopped planning " + restore.get("id").asText() + ". Nothing was changed."
+                : RestoreText.renderSummary(restore);
     }
 }

@@ -1,5 +1,6 @@
 package io.schemafence.manager.api;
 
+import io.schemafence.manager.restore.PlanningView;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -165,7 +166,10 @@ final class RestoreRoutes {
         RestoreId id = RestoreId.parse(request.getId());
         String token = Authorizer.findToken(request.context()).orElseThrow();
         try {
-            return Cancellations.awaitCancellation(id.value(), () -> restores.cancelRestore(id, request.actor()));
+            return Cancellations.<Object>awaitCancellation(id.value(), () -> {
+                Optional<PlanningView> planning = restores.cancelPlanning(id, request.actor());
+                return planning.isPresent() ? planning.get() : restores.cancelRestore(id, request.actor());
+            });
         } catch (CatalogRefusalException e) {
             return forwardIfNotFound(e, () -> peers.cancelRestore(id, token));
         } catch (StoreException e) {

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import java.util.concurrent.CancellationException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -45,6 +46,7 @@ final class Planning {
     private long visitCount;
     private boolean awaitingRequest;
     private boolean starting;
+    private volatile @Nullable String cancellingActor;
 
     Planning(RestoreId id, String requestSha256, boolean dryRun, Instant startTime, Work work) {
         this.id = id;
@@ -75,7 +77,7 @@ final class Planning {
         }
         if (task.isCancelled()) {
             calls.close();
-            LOGGER.info("Stopped planning {}, because no client follows it", id);
+            LOGGER.info("Stopped planning {}, because {}", id, cancellingActor == null ? "no client follows it" : "it was cancelled");
         }
     }
 
@@ -101,7 +103,7 @@ final class Planning {
     }
 
     PlanningView describeProgress() {
-        return new PlanningView(id, PlanningView.STATUS, step, startTime, savedNodeCount, describedNodeCount);
+        return new PlanningView(id, cancellingActor == null ? PlanningView.STATUS : PlanningView.CANCELLED_STATUS, step, startTime, savedNodeCount, describedNodeCount);
     }
 
     /**
@@ -145,6 +147,19 @@ final class Planning {
         return isAbandoned;
     }
 
+    /** Returns true if the work is stopped, and nothing starts. Otherwise it has ended when this returns, and may have started the restore. */
+    synchronized boolean cancelWork(String actor) throws InterruptedException {
+        while (starting && !task.isDone()) {
+            wait();
+        }
+        if (!task.isDone()) {
+            cancellingActor = actor;
+            task.cancel(true);
+            notifyAll();
+        }
+        return cancellingActor != null && task.isCancelled();
+    }
+
     /** Returns the result of the work, or throws its exception. A null {@code timeout} waits for as long as that takes. */
     Optional<RestorePreview> awaitResult(@Nullable Duration timeout) throws InterruptedException, TimeoutException {
         try {
@@ -153,6 +168,8 @@ final class Planning {
             }
             awaitAnswer(timeout);
             return task.get(0, TimeUnit.MILLISECONDS);
+        } catch (CancellationException e) {
+            throw new RestoreRefusedException("Token " + cancellingActor + " has cancelled the planning of " + id);
         } catch (ExecutionException e) {
             Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
             throw new IllegalStateException(e.getCause());

@@ -1,5 +1,6 @@
 package io.schemafence.manager.restore;
 
+import java.util.Optional;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
@@ -57,6 +58,15 @@ final class PlanningThreads {
         } finally {
             leavePlanning(planning, timeout == null, isAnswered && planning.isDone());
         }
+    }
+
+    /** Stops the planning with {@code id}, whose client then gets a refusal. Returns empty if there is none, or it has ended. */
+    Optional<PlanningView> cancelPlanning(RestoreId id, String actor) throws InterruptedException {
+        Planning planning;
+        synchronized (this) {
+            planning = plannings.get(id);
+        }
+        return planning != null && planning.cancelWork(actor) ? Optional.of(planning.describeProgress()) : Optional.empty();
     }
 
     private synchronized Planning joinPlanning(

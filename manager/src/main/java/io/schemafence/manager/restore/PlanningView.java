@@ -15,6 +15,7 @@ public record PlanningView(
         RestoreId id, String status, Step step, Instant startedAt, int savedNodeCount, int describedNodeCount)
         implements PlanningOutcome {
     public static final String STATUS = "planning";
+    public static final String CANCELLED_STATUS = "cancelled";
 
     /** The string form is the name that users see. */
     public enum Step {

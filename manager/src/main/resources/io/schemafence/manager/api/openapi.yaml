@@ -173,9 +173,16 @@ paths:
     parameters: [{$ref: "#/components/parameters/Id"}]
     post:
       operationId: cancelRestore
-      summary: Stop a restore
+      summary: Stop a restore, or its planning
       responses:
-        "200": {$ref: "#/components/responses/Restore"}
+        "200":
+          description: The restore, or a planning with the status `cancelled`
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Restore"}
+                  - {$ref: "#/components/schemas/RestorePlanning"}
         default: {$ref: "#/components/responses/Failure"}
   /api/v1/expirations:
     post:
@@ -567,7 +574,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        status: {const: planning}
+        status: {type: string, enum: [planning, cancelled]}
         step: {type: string, enum: [waiting, reading_backup, checking_schema, checking_nodes, starting]}
         started_at: {type: string, format: date-time}
         saved_node_count: {type: integer}

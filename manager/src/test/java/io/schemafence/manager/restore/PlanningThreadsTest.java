@@ -51,6 +51,29 @@ class PlanningThreadsTest {
     }
 
     @Test
+    void cancellationStopsTheChecksAndRefusesTheClient() throws InterruptedException {
+        var unused = followPlanning(id, Duration.ZERO);
+        runs.acquire();
+
+        assertThat(plannings.cancelPlanning(id, "operator").orElseThrow().status()).isEqualTo("cancelled");
+
+        assertThat(callsCancelled.await(1, TimeUnit.MINUTES)).isTrue();
+        checksFinished.countDown();
+        assertThatThrownBy(() -> followPlanning(id, null))
+                .isInstanceOf(RestoreRefusedException.class)
+                .hasMessageContaining("operator has cancelled");
+        assertThat(startCount).hasValue(0);
+    }
+
+    @Test
+    void aRestoreThatHasStartedIsNotCancelledAsAPlanning() throws InterruptedException {
+        checksFinished.countDown();
+        var unused = followPlanning(id, null);
+
+        assertThat(plannings.cancelPlanning(id, "operator")).isEmpty();
+    }
+
+    @Test
     void anotherRequestCannotTakeTheId() throws InterruptedException {
         var unused = followPlanning(id, Duration.ZERO);
 

@@ -44,7 +44,7 @@ public final class CopyScanner {
         this.state = state;
     }
 
-    /** Returns whether an object that one of {@code tables} needs on some saved node is missing. */
+    /** Returns whether an object that one of {@code tables} needs on some saved node is missing, and is not recorded as damaged. */
     public boolean lacksObjects(BackupEntry backup, List<TableSet> tables) {
         Predicate<ReferencedObjects> affectsTables =
                 missing -> missing.streamKeys().findAny().isPresent()
@@ -94,6 +94,8 @@ public final class CopyScanner {
                     reads.readOrReport(() -> NodeManifests.read(store, node.getManifest()), reporter)
                             .ifPresent(manifest -> streamUnlistedKeys(manifest).forEach(reporter));
                 });
+        // The original has lost these too, so they are not late.
+        hostsByKey.keySet().removeAll(state.reuse().damagedKeys().keySet());
         hostsByKey.values().stream()
                 .filter(hostId -> !hostId.isEmpty())
                 .findAny()

@@ -11,14 +11,14 @@ import java.util.Set;
  *
  * @param restoreIds the ended restores of the same backup, with an equivalent request
  * @param truncatedTableIds the target tables that any node has ever truncated
- * @param completedTables the qualified names of the tables that the nodes have recorded as restored from that backup
+ * @param completedTables the qualified names of the tables that the nodes have recorded as restored from that backup, or by those restores
  */
 public record Repetition(Set<String> restoreIds, Set<ByteString> truncatedTableIds, Set<String> completedTables) {
     public static final Repetition NONE = new Repetition(Set.of(), Set.of(), Set.of());
 
-    /** Returns whether the restore goes on filling {@code existing}. Accord may have applied transactions to its missing rows. */
+    /** Returns whether the restore goes on filling {@code existing}. After a crash, Accord would replay truncated writes over its rows. */
     boolean continuesTable(TableDefinition existing) {
-        return restoreIds.contains(existing.getFillingRestoreId()) && !TablePlans.mayUseAccord(existing);
+        return restoreIds.contains(existing.getFillingRestoreId()) && !(TablePlans.mayUseAccord(existing) && truncatedTableIds.contains(existing.getId()));
     }
 
     /** Returns whether {@code existing} still holds all that was imported into it. */

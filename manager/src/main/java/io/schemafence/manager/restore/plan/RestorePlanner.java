@@ -319,7 +319,7 @@ public final class RestorePlanner {
                 plan.setKeepsImports(target.repetition().keepsImports(existing));
                 checkSameColumns(saved, existing);
                 checkIndexesCanBeBuilt(saved, existing);
-                checkPreviousRestoreHasEnded(existing);
+                checkPreviousRestoreHasEnded(saved, existing);
                 TableStatements.selectEarlyViews(saved, selected.views()).stream()
                         .map(TableName::of)
                         .filter(view -> targetSchema.findTable(view).isEmpty())
@@ -350,9 +350,13 @@ public final class RestorePlanner {
     }
 
     /** A node can import a restore's rows for as long as the table has its mark, even after a cancellation. */
-    private void checkPreviousRestoreHasEnded(TableDefinition existing) {
+    private void checkPreviousRestoreHasEnded(TableDefinition saved, TableDefinition existing) {
         String previousId = existing.getFillingRestoreId();
-        if (!previousId.isEmpty() && !target.repetition().continuesTable(existing)) {
+        // Only the restore that has created a table knows to give it the saved mode after its index builds.
+        boolean hasTemporaryMode = TablePlans.hasLegacyIndex(saved)
+                && TablePlans.rejectsLegacyIndexBuild(saved)
+                && TablePlans.mayUseAccord(existing);
+        if (!previousId.isEmpty() && (hasTemporaryMode || !target.repetition().continuesTable(existing))) {
             findings.addProblem("Table " + TableName.of(existing) + " is marked by " + previousId
                     + (target.endedRestoreIds().contains(previousId) ? ", whose imports" : ", which")
                     + " may still be running; use --replace, or drop it");

@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.restoredata;
 
+import io.schemafence.testkit.fault.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -98,6 +99,26 @@ class InterruptedShuffleIT {
                 "no node has fragments",
                 () -> cluster.getNodes().stream()
                         .allMatch(node -> TableFiles.listFragmentFiles(node).isEmpty()));
+    }
+
+    @Test
+    void aTargetThatReachesNoReaderIsFilledAfterTheRestore() {
+        String restoreId = startBlockedRestore("isolated");
+        Runnable recovery = injector.injectFault(new Fault(Fault.Kind.PARTITION_AGENT_FROM_READERS, 2));
+        try {
+            getReaderProxy().setBlocked(false);
+
+            JsonNode restore = Restores.awaitEnd(cluster, restoreId);
+
+            Restores.assertCompleted(restore);
+            assertThat(cluster.getManagers())
+                    .anyMatch(manager -> manager.readLog()
+                            .contains(restoreId + " continues without the nodes [" + cluster.getNode(2).getAddress() + "]"));
+            Restores.awaitNoPendingNodes(cluster);
+            assertEveryReplicaIsFilled("isolated", 1);
+        } finally {
+            recovery.run();
+        }
     }
 
     private static String startBlockedRestore(String keyspace) {

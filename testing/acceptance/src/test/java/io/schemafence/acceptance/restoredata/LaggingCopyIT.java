@@ -1,5 +1,7 @@
 package io.schemafence.acceptance.restoredata;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +24,10 @@ class LaggingCopyIT {
     static final AcceptanceFixture FIXTURE = new AcceptanceFixture();
 
     private static TestCluster target;
+    private static Path original;
+    private static Path copy;
+    private static List<Path> firstNodesLatePacks;
+    private static List<String> allRows;
     private static List<String> earlyRows;
     private static String wholeBackupId;
     private static String partialBackupId;
@@ -29,22 +35,24 @@ class LaggingCopyIT {
 
     @BeforeAll
     static void copyAllButTheNewestPacks() throws IOException {
-        Path copy = FIXTURE.createDirectory();
-        Path original;
+        copy = FIXTURE.createDirectory();
         List<Path> earlyFiles;
+        String firstHostId;
         try (TestCluster source = FIXTURE.startCluster(
-                settings -> settings.nodeCount(1).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "1d"))) {
+                settings -> settings.nodeCount(2).continuous(true).putConfig(ClusterSettings.WINDOW_KEY, "1d"))) {
             original = source.getRepositoryDirectory();
             source.executeDdl(
-                    TableRows.createKeyspace("shop", 1), "CREATE TABLE shop.orders (k int PRIMARY KEY, v blob)");
+                    TableRows.createKeyspace("shop", 2), "CREATE TABLE shop.orders (k int PRIMARY KEY, v blob)");
             TableRows.insertBlobs(source, "shop.orders", 0, 100, 1000);
             earlyRows = TableRows.readRows(source, "SELECT * FROM shop.orders");
-            wholeBackupId = source.runJson("backup").get("id").asText();
+            wholeBackupId = source.runJson("backup", "--require-all-replicas").get("id").asText();
             ContinuousBackups.awaitBases(source);
             ContinuousBackups.awaitNewPoint(source);
             earlyFiles = TableFiles.listFiles(original);
             TableRows.insertBlobs(source, "shop.orders", 100, 100, 1000);
-            partialBackupId = source.runJson("backup").get("id").asText();
+            allRows = TableRows.readRows(source, "SELECT * FROM shop.orders");
+            firstHostId = source.getNode(1).getHostId().toString();
+            partialBackupId = source.runJson("backup", "--require-all-replicas").get("id").asText();
             partialPointId = ContinuousBackups.awaitNewPoint(source);
         }
         for (Path file : TableFiles.listFiles(original)) {
@@ -54,7 +62,11 @@ class LaggingCopyIT {
                 Files.copy(file, copied);
             }
         }
-        target = FIXTURE.startCluster(settings -> settings.nodeCount(1).repository(copy.toUri()));
+        firstNodesLatePacks = TableFiles.listFiles(original).stream()
+                .map(original::relativize)
+                .filter(file -> file.toString().contains(firstHostId) && Files.notExists(copy.resolve(file)))
+                .toList();
+        target = FIXTURE.startCluster(settings -> settings.nodeCount(2).repository(copy.toUri()));
     }
 
     @Test
@@ -86,6 +98,24 @@ class LaggingCopyIT {
                 .requireSuccess();
 
         assertThat(download.stderr()).contains("latest is " + wholeBackupId);
+    }
+
+    @Test
+    void aSourceThatOnlyOneReplicaLacksNeedsAllowIncomplete() throws IOException {
+        try (Closer arrivals = Closer.create()) {
+            for (Path pack : firstNodesLatePacks) {
+                MoreFiles.createParentDirectories(copy.resolve(pack));
+                Path copied = Files.copy(original.resolve(pack), copy.resolve(pack));
+                arrivals.register(() -> Files.delete(copied));
+            }
+
+            CommandResult plan = target.runCli("restore", partialBackupId, "--dry-run");
+
+            assertThat(plan.exitCode()).isEqualTo(1);
+            assertThat(plan.stdout()).contains("have not arrived", "the other replicas hold every write");
+            target.runJson("restore", partialBackupId, "--allow-incomplete", "--rename", "shop=from_replica");
+            assertThat(TableRows.readRows(target, "SELECT * FROM from_replica.orders")).isEqualTo(allRows);
+        }
     }
 
     @Test

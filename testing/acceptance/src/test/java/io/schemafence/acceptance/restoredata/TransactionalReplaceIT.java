@@ -1,5 +1,6 @@
 package io.schemafence.acceptance.restoredata;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -76,6 +77,31 @@ class TransactionalReplaceIT {
                         .map(row -> row.getString("create_statement"))
                         .one())
                 .contains("transactional_mode = 'full'", "transactional_migration_from = 'none'");
+    }
+
+    @Test
+    void repetitionContinuesAnAccordTableAndLeavesARenamedOneThatIsComplete() throws IOException {
+        Restores.createBaseItems(cluster, "till", 1);
+        cluster.executeDdl("CREATE TABLE till.sales (k int PRIMARY KEY) WITH transactional_mode = 'full'");
+        cluster.executeCql("INSERT INTO till.sales (k) VALUES (1)");
+        String backupId = Restores.backUpKeyspace(cluster, "till");
+        Runnable fault = () -> {
+            cluster.executeCql("INSERT INTO till_copy.sales (k) VALUES (2)");
+            cluster.executeCql("ALTER TABLE till_copy.sales WITH comment = '' AND compaction = {'class': 'SizeTieredCompactionStrategy'}");
+        };
+        JsonNode failed = Restores.awaitEnd(
+                cluster, Restores.startRestoreWithFault(FIXTURE, cluster, fault, backupId, "--rename", "till=till_copy"));
+        assertThat(failed.get("status").asText()).isEqualTo("failed");
+        Restores.awaitRelease(cluster, failed.get("id").asText());
+
+        JsonNode repetition = cluster.runJson("restore", backupId, "--rename", "till=till_copy");
+
+        assertThat(repetition.get("warnings").toString()).contains("continues 1 unfinished", "leaves 1 completed");
+        for (int key : List.of(1, 2)) {
+            assertThat(cluster.executeCql("SELECT k FROM till_copy.sales WHERE k = ?", key).all()).hasSize(1);
+        }
+        assertThat(TableRows.readRows(cluster, "SELECT * FROM till_copy.items"))
+                .isEqualTo(TableRows.readRows(cluster, "SELECT * FROM till.items"));
     }
 
     @Test

@@ -24,6 +24,7 @@ public record Fault(Kind kind, int number) {
         PARTITION_AGENT_FROM_MANAGERS(Component.AGENT),
         PARTITION_AGENT_FROM_STORE(Component.AGENT),
         PARTITION_AGENT_FROM_PEERS(Component.AGENT),
+        PARTITION_AGENT_FROM_READERS(Component.AGENT),
         FILL_AGENT_DISK(Component.AGENT),
         KILL_MANAGER(Component.MANAGER),
         PAUSE_MANAGER(Component.MANAGER),

@@ -1,5 +1,6 @@
 package io.schemafence.testkit.fault;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import io.schemafence.testkit.cluster.CassandraNode;
@@ -61,7 +62,7 @@ public final class FaultInjector implements AutoCloseable {
     /** Returns the faults that affect a backup. */
     List<Fault.Kind> getSupportedKinds() {
         return Stream.of(Fault.Kind.values())
-                .filter(kind -> kind != Fault.Kind.PARTITION_AGENT_FROM_PEERS)
+                .filter(kind -> kind != Fault.Kind.PARTITION_AGENT_FROM_PEERS && kind != Fault.Kind.PARTITION_AGENT_FROM_READERS)
                 .filter(kind -> store.isPresent() || !kind.requiresS3())
                 .toList();
     }
@@ -105,6 +106,7 @@ public final class FaultInjector implements AutoCloseable {
                 blockProxy(requireNonNull(agentProxies.get(cluster.getAgent(number))));
             case PARTITION_AGENT_FROM_STORE -> blockProxy(requireNonNull(storeProxies.get(cluster.getAgent(number))));
             case PARTITION_AGENT_FROM_PEERS -> blockProxy(requireNonNull(peerProxies.get(cluster.getAgent(number))));
+            case PARTITION_AGENT_FROM_READERS -> refusePeerConnections(cluster.getAgent(number));
             case FILL_AGENT_DISK -> failFileWrites(cluster.getAgent(number));
             case KILL_MANAGER -> killProcess(cluster.getManager(number));
             case PAUSE_MANAGER -> pauseProcess(cluster.getManager(number));
@@ -143,6 +145,14 @@ public final class FaultInjector implements AutoCloseable {
     private Runnable filterMessages(int number, Consumer<CassandraNode> filter) {
         filter.accept(cluster.getNode(number));
         return cluster.getNode(number)::clearMessageFilters;
+    }
+
+    /** Ends the connections that {@code agent} opens to the other agents. */
+    private Runnable refusePeerConnections(ServiceProcess agent) {
+        List<TcpProxy> proxies = List.copyOf(Maps.filterKeys(peerProxies, other -> !other.equals(agent)).values());
+        proxies.forEach(proxy -> proxy.refuseClients(
+                client -> agent.findPid().filter(pid -> SocketOwners.ownsOtherEnd(pid, client)).isPresent()));
+        return () -> proxies.forEach(proxy -> proxy.refuseClients(client -> false));
     }
 
     private Runnable blockStore() {

@@ -18,6 +18,7 @@ record RestoreFault(Fault fault, Scope scope) {
                 Kind.PARTITION_NODE,
                 Kind.PAUSE_AGENT,
                 Kind.PARTITION_AGENT_FROM_PEERS,
+                Kind.PARTITION_AGENT_FROM_READERS,
                 Kind.KILL_MANAGER,
                 Kind.PAUSE_MANAGER),
         /** From a random step for the round's duration. */

@@ -1,5 +1,6 @@
 package io.schemafence.testkit.fault;
 
+import java.util.function.Predicate;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.schemafence.testkit.process.Unchecked;
@@ -40,6 +41,7 @@ public final class TcpProxy implements AutoCloseable {
     private final RateLimiter uploadLimiter = RateLimiter.create(Double.MAX_VALUE);
     private boolean blocked;
     private long blockingDownloadBytes = Long.MAX_VALUE;
+    private volatile Predicate<Socket> isRefused = client -> false;
     private volatile Duration delay = Duration.ZERO;
     private volatile Supplier<Duration> responseDelay = () -> Duration.ZERO;
 
@@ -108,6 +110,14 @@ public final class TcpProxy implements AutoCloseable {
         uploadedBytes.addAndGet(byteCount);
     }
 
+    /** Closes the accepted connections that match {@code filter}, now and in the future. */
+    void refuseClients(Predicate<Socket> filter) {
+        isRefused = filter;
+        sockets.stream()
+                .filter(socket -> socket.getLocalPort() == listener.getLocalPort() && filter.test(socket))
+                .forEach(socket -> Unchecked.run(socket::close));
+    }
+
     /** Closes the open connections. Bytes that were held are lost. */
     public void closeConnections() {
         sockets.forEach(socket -> Unchecked.run(socket::close));
@@ -133,6 +143,9 @@ public final class TcpProxy implements AutoCloseable {
         sockets.addAll(pair);
         try (client;
                 server) {
+            if (isRefused.test(client)) {
+                return;
+            }
             awaitUnblocked();
             server.connect(target);
             AtomicBoolean awaitsResponse = new AtomicBoolean();
