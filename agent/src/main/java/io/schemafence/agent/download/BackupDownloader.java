@@ -48,7 +48,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -198,8 +197,7 @@ public final class BackupDownloader {
                 CachingPackStore packs =
                         new CachingPackStore(store, output, computeCacheBytes(sources, hostId, tables, output));
                 SourceNodes cachedSources = new SourceNodes(packs, root, manifestReaders, output);
-                StagingPipeline pipeline =
-                        new StagingPipeline(resources, packs, options, path, directory, new LongAdder())) {
+                StagingPipeline pipeline = new StagingPipeline(resources, packs, options, path, directory)) {
             pipeline.stageTables(cachedSources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -40,7 +40,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The fragments of one batch of one saved node. After a failure, it resumes with the unfinished tasks. Thread-safe. */
@@ -61,7 +60,6 @@ final class FragmentBuild implements SstableDestination {
 
     private final Map<TableId, Queue<UnreadableRanges>> unreadableRanges = new ConcurrentHashMap<>();
     private final Map<TableId, BuiltTable> builtTables = new ConcurrentHashMap<>();
-    private final LongAdder downloadedBytes;
     private volatile FailureIsolation isolation = new FailureIsolation(false, 0);
     private @Nullable Path sharedFile;
     private long sharedFileId;
@@ -93,11 +91,10 @@ final class FragmentBuild implements SstableDestination {
             boolean allowsIncomplete) {}
 
     /** Prepares a build of the tokens in {@code ranges} that the saved node replicated. */
-    FragmentBuild(Shared shared, Key key, ImmutableRangeSet<Long> ranges, LongAdder downloadedBytes) {
+    FragmentBuild(Shared shared, Key key, ImmutableRangeSet<Long> ranges) {
         this.shared = shared;
         this.key = key;
         this.ranges = ranges;
-        this.downloadedBytes = downloadedBytes;
     }
 
     Key getKey() {
@@ -138,7 +135,7 @@ final class FragmentBuild implements SstableDestination {
         try (Closeable pacing = shared.services().governor().addDownload()) {
             SavedSource.Contents contents = source.openContents();
             try (StagingPipeline pipeline = new StagingPipeline(
-                    resources, contents.packs(), selectOptions(remaining), selectDirectory(), this, downloadedBytes)) {
+                    resources, contents.packs(), selectOptions(remaining), selectDirectory(), this)) {
                 pipeline.stageTables(contents.nodes(), remaining);
             }
         } finally {

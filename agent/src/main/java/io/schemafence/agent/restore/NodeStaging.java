@@ -113,6 +113,7 @@ public final class NodeStaging implements Closeable {
                 client,
                 resources,
                 meter,
+                meter,
                 governor,
                 new DiskReservations(),
                 listener,

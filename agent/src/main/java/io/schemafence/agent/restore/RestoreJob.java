@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +45,6 @@ final class RestoreJob implements Closeable {
     private final TableTracker state;
     private final TableStager stager;
     private final Optional<Shuffle> shuffle;
-    private final LongAdder downloadedBytes = new LongAdder();
     private final ExecutorService imports = StagingPipeline.createThreadPool("restore-import", IMPORT_THREAD_COUNT);
     private final ExecutorService staging = StagingPipeline.createThreadPool("restore", ReduceStage.BATCH_THREAD_COUNT);
 
@@ -144,7 +142,7 @@ final class RestoreJob implements Closeable {
         }
         NodeRestoreProgress.Builder progress = state.awaitMilestone(
                         request.getMilestone(), Duration.ofMillis(request.getTimeoutMillis()))
-                .setDownloadedBytes(downloadedBytes.sum())
+                .setDownloadedBytes(services.downloads().getReadBytes())
                 .setStoreBytes(services.meter().getReadBytes())
                 .setStoreRequestCount(services.meter().getRequestCount());
         stager.addReports(progress);
@@ -187,12 +185,7 @@ final class RestoreJob implements Closeable {
         resources.enterPipeline();
         try (Closeable pacing = services.governor().addDownload();
                 StagingPipeline pipeline = new StagingPipeline(
-                        resources,
-                        resources.getStore(),
-                        options,
-                        area.selectSpillDirectory(),
-                        stager,
-                        downloadedBytes)) {
+                        resources, services.downloads(), options, area.selectSpillDirectory(), stager)) {
             pipeline.stageTables(plan.sources(), stager.listRemainingTables());
         } finally {
             resources.exitPipeline();
@@ -201,7 +194,7 @@ final class RestoreJob implements Closeable {
                 "{}: staged {} tables from {} downloaded bytes in {}",
                 restoreId,
                 plan.tables().size(),
-                downloadedBytes.sum(),
+                services.downloads().getReadBytes(),
                 stopwatch);
     }
 

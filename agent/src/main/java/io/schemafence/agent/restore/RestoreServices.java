@@ -10,12 +10,14 @@ import java.util.concurrent.Semaphore;
  * What the restores of a node share.
  *
  * @param meter the store of {@code resources}
+ * @param downloads a view of it for the reads that count as progress, which leave out what each job reads to plan its work
  * @param prefetchPermits one for each byte of the fragments that wait in the heap for their merges
  */
 record RestoreServices(
         StagingClient plugin,
         StagingResources resources,
         MeteredObjectStore meter,
+        MeteredObjectStore downloads,
         RateGovernor governor,
         DiskReservations reservations,
 
@@ -30,6 +32,7 @@ record RestoreServices(
                 plugin,
                 bytesPerSecond == 0 ? metered : metered.withRateLimit(bytesPerSecond),
                 ownMeter,
+                new MeteredObjectStore(ownMeter),
                 governor,
                 reservations,
                 listener,

@@ -40,7 +40,6 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +67,6 @@ final class SourceReader implements FragmentSource, Closeable {
     private final List<PlannedTable> tables;
     private final List<TableBatch> batches;
     private final FragmentBuild.Shared shared;
-    private final LongAdder downloadedBytes = new LongAdder();
     private final ExecutorService builders = StagingPipeline.createThreadPool("restore-reader", BUILD_THREAD_COUNT);
     private final ExecutorService cleaner = StagingPipeline.createThreadPool("restore-cleaner", 1);
 
@@ -128,7 +126,7 @@ final class SourceReader implements FragmentSource, Closeable {
     }
 
     synchronized void addProgress(NodeRestoreProgress.Builder progress) {
-        progress.setDownloadedBytes(downloadedBytes.sum()).setFinishedBuildCount(finishedBuildCount);
+        progress.setFinishedBuildCount(finishedBuildCount);
     }
 
     /** Keeps each build whose tokens still suffice, and deletes the others. */
@@ -146,7 +144,7 @@ final class SourceReader implements FragmentSource, Closeable {
                     key,
                     previous.containsKey(key) && previous.get(key).getRanges().enclosesAll(ranges)
                             ? requireNonNull(previous.remove(key))
-                            : new FragmentBuild(shared, key, ranges, downloadedBytes)));
+                            : new FragmentBuild(shared, key, ranges)));
             previous.values().forEach(this::discardBuild);
             closeUnusedSources();
             notifyAll();
@@ -225,7 +223,7 @@ final class SourceReader implements FragmentSource, Closeable {
             FragmentBuild build = builds.get(key);
             if (!isClosed && build != null && build.hasAnyFile(fileIds)) {
                 LOG.warn("{}: building {} again, because a target could not read its fragments", restoreId, key);
-                builds.put(key, new FragmentBuild(shared, key, build.getRanges(), downloadedBytes));
+                builds.put(key, new FragmentBuild(shared, key, build.getRanges()));
                 discardBuild(build);
                 notifyAll();
             }
@@ -272,7 +270,13 @@ final class SourceReader implements FragmentSource, Closeable {
                         / schedule.listLocalSources().size()
                 : 0;
         return new SavedSource(
-                hostId, root, tables, shared.services().resources(), manifestReaders, directory, cacheBytes);
+                hostId,
+                root,
+                tables,
+                shared.services().resources().withStore(shared.services().downloads()),
+                manifestReaders,
+                directory,
+                cacheBytes);
     }
 
     private synchronized FragmentBuild awaitNextBuild() throws InterruptedException {

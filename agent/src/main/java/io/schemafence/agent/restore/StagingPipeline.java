@@ -36,7 +36,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Builds the SSTables of many tables. The calling thread reads manifests and small files one batch ahead of the threads
@@ -79,17 +78,16 @@ public final class StagingPipeline implements Closeable {
             Path spillDirectory,
             SstableDestination destination)
             throws IOException {
-        this(resources, resources.getStore(), options, spillDirectory, destination, new LongAdder());
+        this(resources, resources.getStore(), options, spillDirectory, destination);
     }
 
-    /** Creates a pipeline that reads packs from {@code packs}, and adds what it has read to {@code downloadedBytes}. */
+    /** Creates a pipeline that reads packs from {@code packs}. */
     public StagingPipeline(
             StagingResources resources,
             ObjectStore packs,
             BuildSstableRequest options,
             Path spillDirectory,
-            SstableDestination destination,
-            LongAdder downloadedBytes)
+            SstableDestination destination)
             throws IOException {
         this.resources = resources;
         this.options = options;
@@ -101,8 +99,7 @@ public final class StagingPipeline implements Closeable {
                 resources.getThrottles(),
                 downloads,
                 () -> EXTENT_MEMORY_BYTES / resources.countPipelines(),
-                spillDirectory,
-                downloadedBytes);
+                spillDirectory);
     }
 
     static ExecutorService createThreadPool(String name, int threadCount) {
@@ -133,10 +130,6 @@ public final class StagingPipeline implements Closeable {
                     .map(List::of)
                     .toList();
         }
-    }
-
-    public long getDownloadedBytes() {
-        return loader.getDownloadedBytes();
     }
 
     /** Interrupts the running tasks and waits for them. */

@@ -58,7 +58,8 @@ public final class RestoreText {
 
     static String renderPlanning(JsonNode planning) {
         int savedNodeCount = planning.path("saved_node_count").asInt();
-        return Formats.formatElapsedTime(planning) + " planning " + planning.path("id").asText() + ": "
+        return Formats.formatElapsedTime(planning) + " planning "
+                + planning.path("id").asText() + ": "
                 + planning.path("step").asText()
                 + (savedNodeCount == 0
                         ? ""

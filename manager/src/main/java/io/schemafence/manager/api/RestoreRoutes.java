@@ -1,6 +1,5 @@
 package io.schemafence.manager.api;
 
-import io.schemafence.manager.restore.PlanningView;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.schemafence.manager.Manager;
 import io.schemafence.manager.restore.PlanningOutcome;
+import io.schemafence.manager.restore.PlanningView;
 import io.schemafence.manager.restore.RestoreService;
 import io.schemafence.manager.restore.plan.RestoreOption;
 import io.schemafence.manager.restore.plan.RestoreParts;

@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import java.util.concurrent.CancellationException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -10,6 +9,7 @@ import io.schemafence.protocol.id.RestoreId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +77,10 @@ final class Planning {
         }
         if (task.isCancelled()) {
             calls.close();
-            LOGGER.info("Stopped planning {}, because {}", id, cancellingActor == null ? "no client follows it" : "it was cancelled");
+            LOGGER.info(
+                    "Stopped planning {}, because {}",
+                    id,
+                    cancellingActor == null ? "no client follows it" : "it was cancelled");
         }
     }
 
@@ -103,7 +106,13 @@ final class Planning {
     }
 
     PlanningView describeProgress() {
-        return new PlanningView(id, cancellingActor == null ? PlanningView.STATUS : PlanningView.CANCELLED_STATUS, step, startTime, savedNodeCount, describedNodeCount);
+        return new PlanningView(
+                id,
+                cancellingActor == null ? PlanningView.STATUS : PlanningView.CANCELLED_STATUS,
+                step,
+                startTime,
+                savedNodeCount,
+                describedNodeCount);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.schemafence.manager.restore;
 
-import java.util.Optional;
 import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.repository.catalog.CatalogRefusalException;
 import io.schemafence.repository.catalog.Refusal;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +66,9 @@ final class PlanningThreads {
         synchronized (this) {
             planning = plannings.get(id);
         }
-        return planning != null && planning.cancelWork(actor) ? Optional.of(planning.describeProgress()) : Optional.empty();
+        return planning != null && planning.cancelWork(actor)
+                ? Optional.of(planning.describeProgress())
+                : Optional.empty();
     }
 
     private synchronized Planning joinPlanning(

@@ -244,7 +244,8 @@ final class RestorePreparation {
                         .flatMap(state -> state.getTruncationsList().stream())
                         .map(TruncationRecord::getTableId)
                         .collect(toSet()),
-                RestoreRecords.readCompletedTables(nodes, unmarkedIds, new Epoch(current.getEpoch()), backup.id(), restoreIds));
+                RestoreRecords.readCompletedTables(
+                        nodes, unmarkedIds, new Epoch(current.getEpoch()), backup.id(), restoreIds));
     }
 
     private static RestorePlan addDataPath(RestorePlan plan, ReplicaChecks.Result replicas) {
@@ -305,8 +306,11 @@ final class RestorePreparation {
                         source -> !isOriginalRepository && copy.lacksObjects(source, tables));
         resolved.warnings().forEach(findings::addWarning);
         BackupEntry backup = resolved.source();
-        if (!isOriginalRepository && !request.hasOption(RestoreOption.ALLOW_INCOMPLETE) && copy.lacksObjects(backup, tables)) {
-            findings.addProblem("Some objects of " + backup.id() + " have not arrived in this copy of the repository. Wait for them, name 'latest'"
+        if (!isOriginalRepository
+                && !request.hasOption(RestoreOption.ALLOW_INCOMPLETE)
+                && copy.lacksObjects(backup, tables)) {
+            findings.addProblem("Some objects of " + backup.id()
+                    + " have not arrived in this copy of the repository. Wait for them, name 'latest'"
                     + " for the newest whole backup, or restore the objects that are here with --allow-incomplete");
         }
         boolean isDataOnly = backup.requireResult().status() == BackupStatus.DATA_ONLY;

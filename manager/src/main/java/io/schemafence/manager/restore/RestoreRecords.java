@@ -1,8 +1,5 @@
 package io.schemafence.manager.restore;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.schemafence.manager.eventloop.LoopFutures;
@@ -16,7 +13,10 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.TableInspection;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes and reads the nodes' records of restored tables. A read-only restore leaves no other evidence. */
 final class RestoreRecords {
@@ -38,7 +38,8 @@ final class RestoreRecords {
                 .setRestoredBackupId(log.getEntry().id().value());
         plan.getTablesList().stream()
                 .filter(table -> !plan.getSchemaOnly() && !failedTables.contains(table) && !table.getStaysMarked())
-                .forEach(table -> (keepsName(table) ? request : renamed).addTableIds(table.getTarget().getId()));
+                .forEach(table -> (keepsName(table) ? request : renamed)
+                        .addTableIds(table.getTarget().getId()));
         if (request.getTableIdsCount() > 0 || request.getRecordRestoredCopy()) {
             callNodes(nodes, request.build());
         }
@@ -71,8 +72,8 @@ final class RestoreRecords {
                 .collect(Collectors.toSet());
     }
 
-    private static Stream<Map.Entry<String, String>> readRecords(TargetNodes nodes, Collection<TableId> tableIds, Epoch epoch)
-            throws InterruptedException {
+    private static Stream<Map.Entry<String, String>> readRecords(
+            TargetNodes nodes, Collection<TableId> tableIds, Epoch epoch) throws InterruptedException {
         InspectTablesRequest.Builder request =
                 InspectTablesRequest.newBuilder().setMinimumEpoch(epoch.value()).setReadRestoredBackupIds(true);
         tableIds.forEach(id -> request.addTableIds(id.toBytes()));

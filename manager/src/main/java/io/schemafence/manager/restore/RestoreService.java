@@ -134,7 +134,9 @@ public final class RestoreService {
     /** Stops the checks of a restore that has not started, and returns how far they had come. */
     public Optional<PlanningView> cancelPlanning(RestoreId id, String actor) throws InterruptedException {
         // A repeated request of a restore that exists is a planning too.
-        return plannings.cancelPlanning(id, actor).filter(cancelled -> findRestore(id).isEmpty());
+        return plannings
+                .cancelPlanning(id, actor)
+                .filter(cancelled -> findRestore(id).isEmpty());
     }
 
     /** Stops a running restore. What it has created stays, marked as incomplete. */

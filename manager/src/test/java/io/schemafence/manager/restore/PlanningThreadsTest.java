@@ -55,7 +55,8 @@ class PlanningThreadsTest {
         var unused = followPlanning(id, Duration.ZERO);
         runs.acquire();
 
-        assertThat(plannings.cancelPlanning(id, "operator").orElseThrow().status()).isEqualTo("cancelled");
+        assertThat(plannings.cancelPlanning(id, "operator").orElseThrow().status())
+                .isEqualTo("cancelled");
 
         assertThat(callsCancelled.await(1, TimeUnit.MINUTES)).isTrue();
         checksFinished.countDown();

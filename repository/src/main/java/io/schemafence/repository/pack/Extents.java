@@ -20,6 +20,13 @@ public final class Extents {
                 : Math.toIntExact(extent.getBlob().getLength());
     }
 
+    /** Returns the stored length of {@code extent}, or its proportional part of a blob that several files share. */
+    public static long computeStoredShare(Extent extent) {
+        return extent.getUncompressedLength() == 0
+                ? getContentLength(extent)
+                : extent.getBlob().getLength() * getContentLength(extent) / extent.getUncompressedLength();
+    }
+
     /** Completes an extent of a pack's own index, which has no key. */
     public static Extent withKey(Extent extent, String packKey) {
         return extent.toBuilder()

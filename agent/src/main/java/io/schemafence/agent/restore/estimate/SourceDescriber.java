@@ -151,7 +151,7 @@ public final class SourceDescriber {
         double indexRatio = definition.getIndexesCount() == 0 ? 0 : sources.computeIndexRatio(table.table());
         long downloadBytes = definition.hasView()
                 ? 0
-                : files.stream().mapToLong(SavedFile::getSize).sum();
+                : files.stream().mapToLong(SavedFile::getStoredBytes).sum();
         description
                 .setRestoredBytes(
                         description.getRestoredBytes() + Math.round(weight * (1 + indexRatio) * (double) expectedBytes))

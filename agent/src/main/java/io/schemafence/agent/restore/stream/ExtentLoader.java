@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 
@@ -34,27 +33,18 @@ public final class ExtentLoader {
     private final AtomicLong memoryBytes = new AtomicLong();
     private final Path spillDirectory;
     private final AtomicLong spillCount = new AtomicLong();
-    private final LongAdder downloadedBytes;
 
-    /** Creates a loader that adds the size of each extent, after decompression, to {@code downloadedBytes}. */
     public ExtentLoader(
             PackReader packs,
             List<Throttle> throttles,
             Executor executor,
             IntSupplier memoryLimit,
-            Path spillDirectory,
-            LongAdder downloadedBytes) {
+            Path spillDirectory) {
         permits = new DownloadPermits(throttles);
-        this.downloadedBytes = downloadedBytes;
         this.packs = packs;
         this.executor = executor;
         this.memoryLimit = memoryLimit;
         this.spillDirectory = spillDirectory;
-    }
-
-    /** Returns the size, after decompression, of everything that was downloaded. */
-    public long getDownloadedBytes() {
-        return downloadedBytes.sum();
     }
 
     /**
@@ -79,7 +69,6 @@ public final class ExtentLoader {
         extents.forEach(this::awaitPermit);
         Map<Extent, byte[]> contents = new ConcurrentHashMap<>();
         readIntactExtents(packs, extents, executor, contents::put);
-        contents.values().forEach(bytes -> downloadedBytes.add(bytes.length));
         return contents;
     }
 
@@ -94,7 +83,6 @@ public final class ExtentLoader {
         awaitPermit(extent);
         new RestoreSpaceGuard(List.of(region.getPath()), () -> 0).checkWrite(Extents.getContentLength(extent));
         packs.copyExtent(extent, region);
-        downloadedBytes.add(Extents.getContentLength(extent));
     }
 
     CompletableFuture<ExtentContent> loadExtent(Extent extent) {
@@ -126,7 +114,6 @@ public final class ExtentLoader {
     private ExtentContent loadIntoMemory(Extent extent) {
         awaitPermit(extent);
         byte[] bytes = packs.readExtent(extent);
-        downloadedBytes.add(bytes.length);
         return new MemoryContent(
                 ByteBuffer.wrap(bytes), () -> memoryBytes.addAndGet(-Extents.getContentLength(extent)));
     }

@@ -17,6 +17,7 @@ public final class SavedFile {
 
     private final String name;
     private final long size;
+    private final long storedBytes;
     private final int extentCount;
     private final List<Extent> inlineExtents;
     private final List<Long> pages = new ArrayList<>(0);
@@ -34,6 +35,9 @@ public final class SavedFile {
         this.spool = spool;
         name = file.getName();
         size = file.getSize();
+        storedBytes = file.getExtentsList().stream()
+                .mapToLong(Extents::computeStoredShare)
+                .sum();
         extentCount = file.getExtentsCount();
         inlineExtents = extentCount <= MAX_INLINE_EXTENT_COUNT ? List.copyOf(file.getExtentsList()) : List.of();
         List<List<Extent>> lists =
@@ -50,6 +54,11 @@ public final class SavedFile {
 
     public long getSize() {
         return size;
+    }
+
+    /** Returns the file's share of its packs. */
+    public long getStoredBytes() {
+        return storedBytes;
     }
 
     public int getExtentCount() {

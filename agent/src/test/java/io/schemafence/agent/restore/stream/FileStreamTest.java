@@ -13,6 +13,7 @@ import io.schemafence.protocol.plugin.FileStreamChannel;
 import io.schemafence.repository.pack.PackReader;
 import io.schemafence.store.CorruptObjectException;
 import io.schemafence.store.MemoryObjectStore;
+import io.schemafence.store.MeteredObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -28,7 +29,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +40,7 @@ class FileStreamTest {
     private static final int FILE_SIZE = 10_500;
 
     private final MemoryObjectStore store = new MemoryObjectStore();
+    private MeteredObjectStore meter = new MeteredObjectStore(store);
     private final Random random = new Random(5);
     private final byte[] content = new byte[FILE_SIZE];
 
@@ -80,7 +81,7 @@ class FileStreamTest {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(spillDirectory).isEmptyDirectory());
         }
-        assertThat(loader.getDownloadedBytes()).isEqualTo(FILE_SIZE);
+        assertThat(meter.getReadBytes()).isEqualTo(FILE_SIZE);
         assertThat(spillDirectory).isEmptyDirectory();
     }
 
@@ -101,7 +102,7 @@ class FileStreamTest {
                     assertContent(streamId, boundaries[slice], boundaries[slice + 1]);
                 }
             }
-            assertThat(loader.getDownloadedBytes()).isEqualTo(FILE_SIZE);
+            assertThat(meter.getReadBytes()).isEqualTo(FILE_SIZE);
         }
     }
 
@@ -139,13 +140,9 @@ class FileStreamTest {
     }
 
     private ExtentLoader createLoader(int memoryBytes) {
+        meter = new MeteredObjectStore(store);
         return new ExtentLoader(
-                new PackReader(store),
-                List.of(new Throttle()),
-                Runnable::run,
-                () -> memoryBytes,
-                spillDirectory,
-                new LongAdder());
+                new PackReader(meter), List.of(new Throttle()), Runnable::run, () -> memoryBytes, spillDirectory);
     }
 
     private SavedFile describeFile() {

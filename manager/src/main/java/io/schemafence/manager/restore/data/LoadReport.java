@@ -1,5 +1,7 @@
 package io.schemafence.manager.restore.data;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.schemafence.protocol.agent.NodeRestoreProgress;
 import io.schemafence.protocol.agent.SkippedReplica;
 import io.schemafence.protocol.id.HostId;
@@ -21,6 +23,10 @@ public final class LoadReport {
     private static final int MAX_MISSING_FILE_COUNT = 200;
 
     private final Map<HostId, NodeRestoreProgress> lastReports = new HashMap<>();
+
+    /** An agent counts these over all of its jobs. */
+    private final Map<HostId, Long> downloadedBytesByNode = new HashMap<>();
+
     private final Map<HostId, NodeTimeline> timelines = new TreeMap<>();
     private final Set<SkippedReplica> skippedReplicas = new LinkedHashSet<>();
     private final Set<String> damagedObjectKeys = new TreeSet<>();
@@ -86,12 +92,14 @@ public final class LoadReport {
         if (lastReports.put(hostId, report) == null && report.getDownloadedBytes() + report.getStagedBytes() > 0) {
             firstReportCount++;
         }
-        downloadedBytes += computeIncrease(last.getDownloadedBytes(), report.getDownloadedBytes());
+        long lastDownloadedBytes =
+                requireNonNullElse(downloadedBytesByNode.put(hostId, report.getDownloadedBytes()), 0L);
+        downloadedBytes += computeIncrease(lastDownloadedBytes, report.getDownloadedBytes());
         importedBytes += computeIncrease(last.getImportedBytes(), report.getImportedBytes());
         importedTableCount += computeIncrease(last.getImportedTableCount(), report.getImportedTableCount());
         if (report.getFailure().isEmpty()
                 && (report.getPeerBytes() > last.getPeerBytes()
-                        || report.getDownloadedBytes() > last.getDownloadedBytes()
+                        || report.getDownloadedBytes() > lastDownloadedBytes
                         || report.getStagedTableCount() > last.getStagedTableCount()
                         || report.getImportedTableCount() > last.getImportedTableCount())) {
             changeCount++;

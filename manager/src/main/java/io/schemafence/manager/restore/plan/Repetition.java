@@ -18,7 +18,8 @@ public record Repetition(Set<String> restoreIds, Set<ByteString> truncatedTableI
 
     /** Returns whether the restore goes on filling {@code existing}. After a crash, Accord would replay truncated writes over its rows. */
     boolean continuesTable(TableDefinition existing) {
-        return restoreIds.contains(existing.getFillingRestoreId()) && !(TablePlans.mayUseAccord(existing) && truncatedTableIds.contains(existing.getId()));
+        return restoreIds.contains(existing.getFillingRestoreId())
+                && !(TablePlans.mayUseAccord(existing) && truncatedTableIds.contains(existing.getId()));
     }
 
     /** Returns whether {@code existing} still holds all that was imported into it. */

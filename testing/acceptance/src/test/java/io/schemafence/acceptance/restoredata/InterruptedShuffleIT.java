@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.restoredata;
 
-import io.schemafence.testkit.fault.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -9,6 +8,7 @@ import com.google.common.collect.MoreCollectors;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.cluster.ServiceProcess;
+import io.schemafence.testkit.fault.Fault;
 import io.schemafence.testkit.fault.FaultInjector;
 import io.schemafence.testkit.fault.TcpProxy;
 import io.schemafence.testkit.process.Polling;
@@ -113,7 +113,8 @@ class InterruptedShuffleIT {
             Restores.assertCompleted(restore);
             assertThat(cluster.getManagers())
                     .anyMatch(manager -> manager.readLog()
-                            .contains(restoreId + " continues without the nodes [" + cluster.getNode(2).getAddress() + "]"));
+                            .contains(restoreId + " continues without the nodes ["
+                                    + cluster.getNode(2).getAddress() + "]"));
             Restores.awaitNoPendingNodes(cluster);
             assertEveryReplicaIsFilled("isolated", 1);
         } finally {

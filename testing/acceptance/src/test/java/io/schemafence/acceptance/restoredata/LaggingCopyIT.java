@@ -1,10 +1,10 @@
 package io.schemafence.acceptance.restoredata;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
 import io.schemafence.acceptance.continuous.ContinuousBackups;
@@ -45,14 +45,16 @@ class LaggingCopyIT {
                     TableRows.createKeyspace("shop", 2), "CREATE TABLE shop.orders (k int PRIMARY KEY, v blob)");
             TableRows.insertBlobs(source, "shop.orders", 0, 100, 1000);
             earlyRows = TableRows.readRows(source, "SELECT * FROM shop.orders");
-            wholeBackupId = source.runJson("backup", "--require-all-replicas").get("id").asText();
+            wholeBackupId =
+                    source.runJson("backup", "--require-all-replicas").get("id").asText();
             ContinuousBackups.awaitBases(source);
             ContinuousBackups.awaitNewPoint(source);
             earlyFiles = TableFiles.listFiles(original);
             TableRows.insertBlobs(source, "shop.orders", 100, 100, 1000);
             allRows = TableRows.readRows(source, "SELECT * FROM shop.orders");
             firstHostId = source.getNode(1).getHostId().toString();
-            partialBackupId = source.runJson("backup", "--require-all-replicas").get("id").asText();
+            partialBackupId =
+                    source.runJson("backup", "--require-all-replicas").get("id").asText();
             partialPointId = ContinuousBackups.awaitNewPoint(source);
         }
         for (Path file : TableFiles.listFiles(original)) {
@@ -114,7 +116,8 @@ class LaggingCopyIT {
             assertThat(plan.exitCode()).isEqualTo(1);
             assertThat(plan.stdout()).contains("have not arrived", "the other replicas hold every write");
             target.runJson("restore", partialBackupId, "--allow-incomplete", "--rename", "shop=from_replica");
-            assertThat(TableRows.readRows(target, "SELECT * FROM from_replica.orders")).isEqualTo(allRows);
+            assertThat(TableRows.readRows(target, "SELECT * FROM from_replica.orders"))
+                    .isEqualTo(allRows);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.schemafence.acceptance.restoredata;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import io.schemafence.acceptance.TestCluster;
 import io.schemafence.testkit.process.CommandResult;
 import io.schemafence.testkit.process.Polling;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -87,10 +87,12 @@ class TransactionalReplaceIT {
         String backupId = Restores.backUpKeyspace(cluster, "till");
         Runnable fault = () -> {
             cluster.executeCql("INSERT INTO till_copy.sales (k) VALUES (2)");
-            cluster.executeCql("ALTER TABLE till_copy.sales WITH comment = '' AND compaction = {'class': 'SizeTieredCompactionStrategy'}");
+            cluster.executeCql(
+                    "ALTER TABLE till_copy.sales WITH comment = '' AND compaction = {'class': 'SizeTieredCompactionStrategy'}");
         };
         JsonNode failed = Restores.awaitEnd(
-                cluster, Restores.startRestoreWithFault(FIXTURE, cluster, fault, backupId, "--rename", "till=till_copy"));
+                cluster,
+                Restores.startRestoreWithFault(FIXTURE, cluster, fault, backupId, "--rename", "till=till_copy"));
         assertThat(failed.get("status").asText()).isEqualTo("failed");
         Restores.awaitRelease(cluster, failed.get("id").asText());
 
@@ -98,7 +100,9 @@ class TransactionalReplaceIT {
 
         assertThat(repetition.get("warnings").toString()).contains("continues 1 unfinished", "leaves 1 completed");
         for (int key : List.of(1, 2)) {
-            assertThat(cluster.executeCql("SELECT k FROM till_copy.sales WHERE k = ?", key).all()).hasSize(1);
+            assertThat(cluster.executeCql("SELECT k FROM till_copy.sales WHERE k = ?", key)
+                            .all())
+                    .hasSize(1);
         }
         assertThat(TableRows.readRows(cluster, "SELECT * FROM till_copy.items"))
                 .isEqualTo(TableRows.readRows(cluster, "SELECT * FROM till.items"));

@@ -1,8 +1,8 @@
 package io.schemafence.testkit.fault;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.ServiceProcess;
@@ -62,7 +62,8 @@ public final class FaultInjector implements AutoCloseable {
     /** Returns the faults that affect a backup. */
     List<Fault.Kind> getSupportedKinds() {
         return Stream.of(Fault.Kind.values())
-                .filter(kind -> kind != Fault.Kind.PARTITION_AGENT_FROM_PEERS && kind != Fault.Kind.PARTITION_AGENT_FROM_READERS)
+                .filter(kind -> kind != Fault.Kind.PARTITION_AGENT_FROM_PEERS
+                        && kind != Fault.Kind.PARTITION_AGENT_FROM_READERS)
                 .filter(kind -> store.isPresent() || !kind.requiresS3())
                 .toList();
     }
@@ -149,9 +150,11 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Ends the connections that {@code agent} opens to the other agents. */
     private Runnable refusePeerConnections(ServiceProcess agent) {
-        List<TcpProxy> proxies = List.copyOf(Maps.filterKeys(peerProxies, other -> !other.equals(agent)).values());
-        proxies.forEach(proxy -> proxy.refuseClients(
-                client -> agent.findPid().filter(pid -> SocketOwners.ownsOtherEnd(pid, client)).isPresent()));
+        List<TcpProxy> proxies = List.copyOf(
+                Maps.filterKeys(peerProxies, other -> !other.equals(agent)).values());
+        proxies.forEach(proxy -> proxy.refuseClients(client -> agent.findPid()
+                .filter(pid -> SocketOwners.ownsOtherEnd(pid, client))
+                .isPresent()));
         return () -> proxies.forEach(proxy -> proxy.refuseClients(client -> false));
     }
 

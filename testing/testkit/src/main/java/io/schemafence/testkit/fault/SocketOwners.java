@@ -1,7 +1,7 @@
 package io.schemafence.testkit.fault;
 
-import io.schemafence.testkit.process.Unchecked;
 import com.google.common.base.Splitter;
+import io.schemafence.testkit.process.Unchecked;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
