@@ -109,6 +109,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Decoding outside Cassandra](restore-worker.md)
 - [Restoring a base and a log](log-replay.md)
 - [Converting a log faster](log-conversion.md)
+- [Converting a log without row objects](log-transcoder.md)
 - [The layout of restored files](restore-layout.md)
 - [The speed of a restore's data path](restore-speed.md)
 - [The figures of a restore's plan](restore-estimates.md)
@@ -120,6 +121,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [A restore that outlasts errors](repeating-a-restore.md)
 - [Downloading a damaged backup](incomplete-download.md)
 - [Reading each stored byte once: readers and targets](restore-shuffle.md)
+- [A restore of many tables](restore-of-many-tables.md)
 
 ### Commands and the API
 

@@ -63,6 +63,6 @@ Together they gave 61 to 74 MB/s against 61 to 75, and were removed. The time mo
 ## What stands in the way
 
 Cassandra's writer and decoder are now about 60% of the worker's time, and LZ4 alone is 13%. Three times would need a transcoder from the commit log's encoding to that of
-`Data.db`, with its index and statistics, that builds no row objects. That is a second implementation of both formats, for the case of one update for each partition.
+`Data.db`, with its index and statistics, that builds no row objects. That is a second implementation of both formats, for the case of one update for each partition. [It was built later](log-transcoder.md), and gained less than this predicts.
 
 The shuffle gains more than any of this: each saved log is now read and sorted once, where every target that shared a range with its node used to scan it.

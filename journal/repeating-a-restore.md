@@ -31,6 +31,8 @@ late import could bring foreign rows; this one's brings the same rows, and impor
 Counters needed a change for that. Their shards were renamed with the restore's ID, so a node that reused files and one that built them
 would have added up to twice the value. The salt is now the root manifest's key. A plan of 0.3.0 keeps the ID.
 
+Accord tables are continued too, unless they were truncated or have a legacy index. A completed table is left as it is, also under a new name.
+
 An import record counts only for a table that no node has ever truncated. Comparing a truncation's time with the restore's would use two
 clocks, and importing again is always right.
 
@@ -45,7 +47,7 @@ check of free space would then have to decide whose files to delete.
 In an asynchronous copy, `latest-point` named a point whose packs had not arrived, and the dry run passed. Nobody records damage in a copy,
 so the restore lists the objects of each candidate, newest first, and hands the missing ones to the existing damage scan. A node that
 was late for one candidate is listed first for the next, so a rejected one usually costs one node's listing instead of 120.
-A source named by its ID is still accepted if its other replicas hold every acknowledged write.
+A source named by its ID passed with a warning if its other replicas held every acknowledged write. It now needs `--allow-incomplete`, because waiting repairs a copy.
 
 ## The lost cluster's rate limit
 

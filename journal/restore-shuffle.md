@@ -82,4 +82,4 @@ In that run the target's worker took 83 s instead of 56, for an unknown reason.
 
 ## Not measured
 
-No shuffle has run here on more than six nodes, over a real network, or bound by the store's bandwidth.
+No shuffle has been bound by the store's bandwidth. [A restore of many tables](restore-of-many-tables.md) has the run on 120 nodes.

@@ -44,12 +44,21 @@ An insert can time out and still take effect. The plugin then reads that epoch a
 Creation is now at its limit, the sum of the fourth row: one thread constructs the tables, and the collector stops it. With `-Xms` equal to the heap and `-XX:MaxTenuringThreshold=1`,
 collection took 12.5 s, and the three phases 73 s.
 
+## The manager passes large entries on
+
+At ddbf965f, 120 nodes with two cores each committed the four batches at 45, 83, 133 and 161 s of a restore of 241 s. The committing node sent 5.6 GB, of which about 4.7 GB were these entries, at 35 to 50 MB/s.
+So the sends took about 118 s, and each batch waited for the last one's. We had rejected a relay as the step for 1,000 nodes, after runs on loopback, where sending costs nearly nothing.
+
+An entry above 256 KiB now goes directly only to the CMS members. The committing node returns it compressed, and the manager passes it to each other agent, whose plugin appends it as Cassandra's
+replication does. A node that misses it fetches it, as before.
+
+The cost is an RPC with which a manager appends to a node's metadata log. The plugin checks the cluster's metadata identifier and Deflate's checksum, but cannot prove that the entry was committed.
+
 ## Options that were not built
 
 | Option | Why not |
 | --- | --- |
 | One entry for all tables | It saves 1.5 more copies. But nothing overlaps its parsing or the import, and a stock node would apply no other entry for three minutes |
-| The manager sends the compressed entry to each agent | It would save the committing node 1.2 GB of traffic for each copy at 120 nodes. But it is an RPC that appends to a node's metadata log. It is the next step at 1,000 nodes with many tables |
 | Nodes relay the entry in a tree | The only hook before an entry is applied is a filter meant for tests, and a node without the plugin would end its subtree |
 | Reusing the validation's drafts | It saves 7 s on the committing node, of which all but the first batch's overlap the log follower. The plugin would keep drafts between calls, for a plan that may never run |
 | Removing the marks batch by batch | Each further entry is another copy for every node |

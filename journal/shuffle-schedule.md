@@ -18,7 +18,7 @@ A wrong schedule cannot lose a row, because each target checks the ranges that a
 | Retire a batch when no awaited node lacks it | A node that returns would hold all others at that batch until it had caught up |
 | Store the readers in the plan | Two sources of truth after a failure, and 1,000 lists in the catalog |
 | A random ID for each activation | A takeover would rebuild every active batch. A reader keeps a build whose ranges suffice instead |
-| Let a node that reaches no peer read the repository itself | It would discard its staged work and read 13 times its bytes, for an outage of minutes. The restore reports the stall instead |
+| Let a node that reaches no peer read the repository itself | It would discard its staged work and read 13 times its bytes, for an outage of minutes. It becomes pending instead |
 | Slices above 1 GiB, across every segment of the ring | Each contiguous piece costs each SSTable up to 24 MiB of extra reads, 15 times a table of 5 GB (calculated). Tables are sliced only for space, into the fewest pieces that spread each saved node |
 
 ## Simulated costs
@@ -56,4 +56,5 @@ window takes only a quarter of a reader's spare disk.
 requested 2.7 times, more than the 2 that the direct path needs by calculation, because each slice reads the extents of 16 MiB at its ends again. That cost is constant,
 so it is a few percent for the slices of gigabytes that a real disk gives. One small disk also slices the table for every datacenter.
 
-**Open.** By our reading, a target that is cut off from all peers but not from the manager stalls the restore. It should become pending, like a node that is down.
+**A target that reached the manager but no reader stalled the restore.** It now becomes pending after 70 s, like a node that is down (30dd9370).
+`InterruptedShuffleIT` and the restore campaign have that fault.

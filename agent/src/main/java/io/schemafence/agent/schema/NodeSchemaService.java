@@ -7,6 +7,7 @@ import io.schemafence.protocol.plugin.PluginClient;
 import io.schemafence.protocol.plugin.SchemaMethods;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.BulkEntry;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
@@ -37,6 +38,16 @@ public final class NodeSchemaService extends NodeSchemaChangesGrpc.NodeSchemaCha
     public void applySchemaChanges(
             ApplySchemaChangesRequest request, StreamObserver<ApplySchemaChangesResponse> observer) {
         CallErrors.forwardCall(plugin, SchemaMethods.APPLY_SCHEMA_CHANGES, request, PLUGIN_TIMEOUT, observer);
+    }
+
+    @Override
+    public void appendBulkEntry(BulkEntry request, StreamObserver<Empty> observer) {
+        CallErrors.forwardCall(plugin, SchemaMethods.APPEND_BULK_ENTRY, request, PLUGIN_TIMEOUT, observer);
+    }
+
+    @Override
+    public void awaitBulkEntry(BulkEntry request, StreamObserver<Empty> observer) {
+        CallErrors.forwardCall(plugin, SchemaMethods.AWAIT_BULK_ENTRY, request, PLUGIN_TIMEOUT, observer);
     }
 
     @Override

@@ -31,6 +31,7 @@ import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.BulkEntry;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
@@ -116,6 +117,16 @@ public final class GrpcRestoreAgentClient implements RestoreAgentClient {
             String endpoint, ApplySchemaChangesRequest request) {
         return agents.callAgent(
                 endpoint, NodeSchemaChangesGrpc.getApplySchemaChangesMethod(), request, LONG_CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> appendBulkEntry(String endpoint, BulkEntry entry) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getAppendBulkEntryMethod(), entry, CALL_TIMEOUT);
+    }
+
+    @Override
+    public CompletableFuture<Empty> awaitBulkEntry(String endpoint, BulkEntry entry) {
+        return agents.callAgent(endpoint, NodeSchemaChangesGrpc.getAwaitBulkEntryMethod(), entry, LONG_CALL_TIMEOUT);
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.schemafence.protocol.fill.WriteViewRowsResponse;
 import io.schemafence.protocol.format.KeyStrings;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.BulkEntry;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
@@ -68,6 +69,10 @@ public interface RestoreAgentClient {
 
     CompletableFuture<ApplySchemaChangesResponse> applySchemaChanges(
             String endpoint, ApplySchemaChangesRequest request);
+
+    CompletableFuture<Empty> appendBulkEntry(String endpoint, BulkEntry entry);
+
+    CompletableFuture<Empty> awaitBulkEntry(String endpoint, BulkEntry entry);
 
     CompletableFuture<Empty> reserveTableCapacity(String endpoint, ReserveTableCapacityRequest request);
 

@@ -43,9 +43,14 @@ final class TransferRates {
     }
 
     private double computeRate(Function<LoadCounters, LoadCounters.Counter> step) {
-        long millis = samples.getLast().time().minus(samples.getFirst().time()).toMillis();
+        // The time before a step has begun says nothing about its rate.
+        Sample first = samples.getFirst();
+        for (Sample sample : samples) {
+            first = step.apply(sample.counters()).value() == 0 ? sample : first;
+        }
+        long millis = samples.getLast().time().minus(first.time()).toMillis();
         long increase = step.apply(samples.getLast().counters()).value()
-                - step.apply(samples.getFirst().counters()).value();
+                - step.apply(first.counters()).value();
         return millis == 0 ? 0 : 1000.0 * (double) Math.max(0, increase) / (double) millis;
     }
 }

@@ -2,6 +2,7 @@ package io.schemafence.plugin.ddl;
 
 import com.google.protobuf.ByteString;
 import io.schemafence.plugin.schema.SchemaConverter;
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import io.schemafence.protocol.schema.SchemaChange;
 import java.util.List;
 import java.util.Set;
@@ -33,8 +34,13 @@ final class BulkCommit {
      * commit them one by one.
      *
      * @param restoredTableIds the only user tables that the cluster may have; if empty, nothing is committed
+     * @param response receives an entry that the manager must pass on
      */
-    boolean tryCommit(List<SchemaChange> changes, Epoch agreedEpoch, Set<ByteString> restoredTableIds)
+    boolean tryCommit(
+            List<SchemaChange> changes,
+            Epoch agreedEpoch,
+            Set<ByteString> restoredTableIds,
+            ApplySchemaChangesResponse.Builder response)
             throws InterruptedException {
         if (restoredTableIds.isEmpty() || hasOtherUserTables(ClusterMetadata.current(), restoredTableIds)) {
             return false;
@@ -45,11 +51,15 @@ final class BulkCommit {
                         .map(keyspaceChanges -> SchemaDraft.createDraft(ClusterMetadata.current(), keyspaceChanges))
                         .toList(),
                 agreedEpoch,
-                restoredTableIds);
+                restoredTableIds,
+                response);
     }
 
     private synchronized boolean commitDrafts(
-            List<SchemaDraft> allDrafts, Epoch agreedEpoch, Set<ByteString> restoredTableIds)
+            List<SchemaDraft> allDrafts,
+            Epoch agreedEpoch,
+            Set<ByteString> restoredTableIds,
+            ApplySchemaChangesResponse.Builder response)
             throws InterruptedException {
         List<SchemaDraft> drafts = allDrafts;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
@@ -74,7 +84,7 @@ final class BulkCommit {
                     || !isSafeAsSnapshot(base, result.success().metadata)) {
                 return false;
             }
-            if (BulkEntryCommit.commitSuccessor(base, result.success().metadata)) {
+            if (BulkEntryCommit.commitSuccessor(base, result.success().metadata, response)) {
                 return true;
             }
             // A smaller entry is built sooner, so it is more likely to fit between two concurrent changes.

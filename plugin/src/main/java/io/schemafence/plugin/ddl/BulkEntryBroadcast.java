@@ -1,14 +1,22 @@
 package io.schemafence.plugin.ddl;
 
+import com.google.protobuf.ByteString;
 import io.schemafence.plugin.node.ClusterMembers;
+import io.schemafence.protocol.schema.BulkEntry;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.io.IVersionedSerializer;
+import org.apache.cassandra.io.util.DataInputBuffer;
 import org.apache.cassandra.io.util.DataInputPlus;
 import org.apache.cassandra.io.util.DataOutputBuffer;
 import org.apache.cassandra.io.util.DataOutputPlus;
@@ -17,7 +25,9 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.tcm.ClusterMetadata;
+import org.apache.cassandra.tcm.ClusterMetadataService;
 import org.apache.cassandra.tcm.log.Entry;
+import org.apache.cassandra.tcm.log.LocalLog;
 import org.apache.cassandra.tcm.log.LogState;
 import org.apache.cassandra.tcm.serialization.MessageSerializers;
 import org.apache.cassandra.utils.FBUtilities;
@@ -25,11 +35,15 @@ import org.apache.cassandra.utils.FBUtilities;
 /**
  * Sends a committed bulk entry to the other nodes in Cassandra's own replication message. Cassandra would serialize the whole
  * metadata for each node, and drop the messages that exceed its send queue. A node that misses the message fetches the entry
- * when gossip tells it of the epoch. See journal/schema-creation-at-scale.md.
+ * when gossip tells it of the epoch. That message is not compressed, so the manager passes a large entry on instead.
+ * See journal/schema-creation-at-scale.md.
  */
 final class BulkEntryBroadcast {
     /** The messages take at most this fraction of the send queue that all of the node's traffic shares. */
     private static final int QUEUE_CAPACITY_DIVISOR = 4;
+
+    /** About 250 tables. Sending 9,000 to 119 nodes took a node with two cores 25 s, and they compress over 30 times. */
+    private static final int MAX_BROADCAST_ENTRY_BYTES = 256 << 10;
 
     /** The longest wait for space in the queue, for each node. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
@@ -39,8 +53,11 @@ final class BulkEntryBroadcast {
 
     private BulkEntryBroadcast() {}
 
-    /** Sends {@code entry} to the live nodes of {@code metadata}, first to the CMS members, which other clients' commits need. */
-    static void sendEntry(ClusterMetadata metadata, Entry entry) throws InterruptedException {
+    /**
+     * Sends {@code entry} to the live nodes of {@code metadata}, first to the CMS members, which other clients' commits need. If it
+     * is large, only they get it, and this returns it for the others.
+     */
+    static Optional<BulkEntry> sendEntry(ClusterMetadata metadata, Entry entry) throws InterruptedException {
         List<InetAddressAndPort> peers = metadata.directory.peerIds().stream()
                 .filter(id -> metadata.directory.version(id).isUpgraded())
                 .map(metadata.directory::endpoint)
@@ -48,11 +65,15 @@ final class BulkEntryBroadcast {
                 .sorted(Comparator.comparing(peer -> !metadata.fullCMSMembers().contains(peer)))
                 .toList();
         if (peers.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         LogState payload = LogState.of(entry);
         SerializedPayload serializer = serializePayload(payload);
-        for (InetAddressAndPort peer : peers) {
+        List<InetAddressAndPort> recipients = peers.stream()
+                .filter(peer -> serializer.bytes.length <= MAX_BROADCAST_ENTRY_BYTES
+                        || metadata.fullCMSMembers().contains(peer))
+                .toList();
+        for (InetAddressAndPort peer : recipients) {
             awaitQueueSpace();
             Message<LogState> message = Message.out(Verb.TCM_REPLICATION, payload);
             try {
@@ -62,6 +83,45 @@ final class BulkEntryBroadcast {
             }
             MessagingService.instance().send(message, peer);
         }
+        return recipients.size() == peers.size()
+                ? Optional.empty()
+                : Optional.of(BulkEntry.newBuilder()
+                        .setEpoch(entry.epoch.getEpoch())
+                        .setMetadataIdentifier(metadata.metadataIdentifier)
+                        .setCompressedLogState(compressBytes(serializer.bytes))
+                        .build());
+    }
+
+    /** Does what Cassandra does with a replication message, unless the node has the entry already. */
+    static void appendEntry(BulkEntry entry) throws IOException {
+        ClusterMetadata metadata = ClusterMetadata.current();
+        if (entry.getMetadataIdentifier() != metadata.metadataIdentifier) {
+            throw new IllegalArgumentException("The entry has the metadata_identifier " + entry.getMetadataIdentifier()
+                    + ", but this node's cluster has " + metadata.metadataIdentifier);
+        }
+        LocalLog log = ClusterMetadataService.instance().log();
+        if (metadata.epoch.getEpoch() >= entry.getEpoch()
+                || log.highestPending()
+                        .filter(pending -> pending.getEpoch() == entry.getEpoch())
+                        .isPresent()) {
+            return;
+        }
+        // Inflating to the end verifies the checksum.
+        try (InputStream input =
+                new InflaterInputStream(entry.getCompressedLogState().newInput())) {
+            log.append(MessageSerializers.logStateSerializer()
+                    .deserialize(new DataInputBuffer(input.readAllBytes()), MessagingService.current_version));
+        }
+    }
+
+    private static ByteString compressBytes(byte[] bytes) {
+        ByteString.Output compressed = ByteString.newOutput();
+        try (OutputStream output = new DeflaterOutputStream(compressed)) {
+            output.write(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return compressed.toByteString();
     }
 
     private static SerializedPayload serializePayload(LogState payload) {

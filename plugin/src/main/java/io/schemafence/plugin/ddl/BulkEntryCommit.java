@@ -1,5 +1,6 @@
 package io.schemafence.plugin.ddl;
 
+import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
 import java.time.Duration;
 import org.apache.cassandra.metrics.TCMMetrics;
 import org.apache.cassandra.schema.DistributedMetadataLogKeyspace;
@@ -21,10 +22,12 @@ final class BulkEntryCommit {
     private BulkEntryCommit() {}
 
     /**
-     * Returns true once {@code successor} is committed directly after {@code base}, and this node has applied it. Returns
-     * false if another entry has taken its epoch, or the outcome is unknown.
+     * Returns true once {@code successor} is committed directly after {@code base}, and this node has applied it or has
+     * put it in {@code response} for the manager to pass on. Returns false if another entry has taken its epoch, or the outcome is unknown.
      */
-    static boolean commitSuccessor(ClusterMetadata base, ClusterMetadata successor) throws InterruptedException {
+    static boolean commitSuccessor(
+            ClusterMetadata base, ClusterMetadata successor, ApplySchemaChangesResponse.Builder response)
+            throws InterruptedException {
         ClusterMetadataService service = ClusterMetadataService.instance();
         Entry entry = new Entry(BulkEntryRecorder.generateEntryId(), successor.epoch, new ForceSnapshot(successor));
         Retry retry = Retry.untilElapsed(COMMIT_TIMEOUT.toNanos(), TCMMetrics.instance.commitRetries);
@@ -37,8 +40,8 @@ final class BulkEntryCommit {
         }
         LocalLog log = service.log();
         log.append(LogState.of(entry));
-        BulkEntryBroadcast.sendEntry(base, entry);
-        log.waitForHighestConsecutive();
+        BulkEntryBroadcast.sendEntry(base, entry)
+                .ifPresentOrElse(response::setUnsentEntry, log::waitForHighestConsecutive);
         return true;
     }
 }

@@ -25,11 +25,10 @@ final class SchemaChanges {
 
     ApplySchemaChangesResponse applyChanges(ApplySchemaChangesRequest request) throws InterruptedException {
         LogCatchUp.awaitEpoch(request.getMinimumEpoch(), CATCH_UP_TIMEOUT);
+        ApplySchemaChangesResponse.Builder response = ApplySchemaChangesResponse.newBuilder();
         List<String> rejections =
-                request.getDryRun() ? validateChanges(request.getChangesList()) : commitChanges(request);
-        return ApplySchemaChangesResponse.newBuilder()
-                .addAllRejections(rejections)
-                .build();
+                request.getDryRun() ? validateChanges(request.getChangesList()) : commitChanges(request, response);
+        return response.addAllRejections(rejections).build();
     }
 
     static void requireCmsMember() {
@@ -39,7 +38,8 @@ final class SchemaChanges {
         }
     }
 
-    private List<String> commitChanges(ApplySchemaChangesRequest request) throws InterruptedException {
+    private List<String> commitChanges(ApplySchemaChangesRequest request, ApplySchemaChangesResponse.Builder response)
+            throws InterruptedException {
         List<SchemaChange> changes = request.getChangesList();
         requireCmsMember();
         try {
@@ -48,7 +48,8 @@ final class SchemaChanges {
                     && bulkCommit.tryCommit(
                             changes,
                             Epoch.create(request.getAgreedEpoch()),
-                            Set.copyOf(request.getBulkTableIdsList()))) {
+                            Set.copyOf(request.getBulkTableIdsList()),
+                            response)) {
                 return List.of();
             }
         } catch (RequestValidationException e) {

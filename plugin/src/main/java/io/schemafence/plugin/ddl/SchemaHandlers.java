@@ -1,12 +1,14 @@
 package io.schemafence.plugin.ddl;
 
 import com.google.protobuf.Empty;
+import io.schemafence.plugin.metadata.LogCatchUp;
 import io.schemafence.plugin.node.ClusterMembers;
 import io.schemafence.plugin.schema.SchemaConverter;
 import io.schemafence.protocol.plugin.MethodTable;
 import io.schemafence.protocol.plugin.SchemaMethods;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.SchemaDescription;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.metrics.TCMMetrics;
@@ -21,11 +23,21 @@ import org.apache.cassandra.tcm.membership.NodeState;
 public final class SchemaHandlers {
     private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final Duration BULK_ENTRY_TIMEOUT = Duration.ofMinutes(9);
+
     private SchemaHandlers() {}
 
     public static void register(MethodTable methods, SchemaConverter converter) {
         methods.register(SchemaMethods.DESCRIBE_SCHEMA, request -> describeSchema(request, converter));
         methods.register(SchemaMethods.APPLY_SCHEMA_CHANGES, new SchemaChanges()::applyChanges);
+        methods.register(SchemaMethods.APPEND_BULK_ENTRY, entry -> {
+            BulkEntryBroadcast.appendEntry(entry);
+            return Empty.getDefaultInstance();
+        });
+        methods.register(SchemaMethods.AWAIT_BULK_ENTRY, entry -> {
+            LogCatchUp.awaitEpoch(entry.getEpoch(), BULK_ENTRY_TIMEOUT);
+            return Empty.getDefaultInstance();
+        });
         methods.register(SchemaMethods.RESERVE_TABLE_CAPACITY, request -> {
             MeterCapacity.reserveForTables(request.getTableCount());
             return Empty.getDefaultInstance();

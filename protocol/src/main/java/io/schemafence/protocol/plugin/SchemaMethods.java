@@ -3,6 +3,7 @@ package io.schemafence.protocol.plugin;
 import com.google.protobuf.Empty;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.BulkEntry;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.GrantGuard;
 import io.schemafence.protocol.schema.Grants;
@@ -19,6 +20,10 @@ public final class SchemaMethods {
     public static final PluginMethod<ApplySchemaChangesRequest, ApplySchemaChangesResponse> APPLY_SCHEMA_CHANGES =
             new PluginMethod<>(
                     "ApplySchemaChanges", ApplySchemaChangesRequest.parser(), ApplySchemaChangesResponse.parser());
+    public static final PluginMethod<BulkEntry, Empty> APPEND_BULK_ENTRY =
+            new PluginMethod<>("AppendBulkEntry", BulkEntry.parser(), Empty.parser());
+    public static final PluginMethod<BulkEntry, Empty> AWAIT_BULK_ENTRY =
+            new PluginMethod<>("AwaitBulkEntry", BulkEntry.parser(), Empty.parser());
     public static final PluginMethod<ReserveTableCapacityRequest, Empty> RESERVE_TABLE_CAPACITY =
             new PluginMethod<>("ReserveTableCapacity", ReserveTableCapacityRequest.parser(), Empty.parser());
     public static final PluginMethod<InspectTablesRequest, TableInspection> INSPECT_TABLES =

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import io.schemafence.manager.restore.node.RequestBudget;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;

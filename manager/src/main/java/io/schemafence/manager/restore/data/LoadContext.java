@@ -1,6 +1,7 @@
 package io.schemafence.manager.restore.data;
 
 import com.google.protobuf.Empty;
+import io.schemafence.manager.restore.node.RequestBudget;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.ring.FilledRanges;
 import io.schemafence.manager.restore.ring.RangeAssignment;

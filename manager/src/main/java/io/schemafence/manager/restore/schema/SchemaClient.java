@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.schemafence.manager.cluster.RestoreAgentClient;
 import io.schemafence.manager.eventloop.EventLoop;
 import io.schemafence.manager.eventloop.LoopFutures;
+import io.schemafence.manager.restore.node.RequestBudget;
 import io.schemafence.manager.restore.node.TargetNodes;
 import io.schemafence.manager.restore.plan.SchemaIndex;
 import io.schemafence.manager.restore.plan.TableName;
@@ -21,6 +22,7 @@ import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.schema.ApplySchemaChangesRequest;
 import io.schemafence.protocol.schema.ApplySchemaChangesResponse;
+import io.schemafence.protocol.schema.BulkEntry;
 import io.schemafence.protocol.schema.DescribeSchemaRequest;
 import io.schemafence.protocol.schema.InspectTablesRequest;
 import io.schemafence.protocol.schema.SchemaChange;
@@ -38,9 +40,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes the schema calls of one restore, through any CMS member, and retries them while nodes or agents restart. */
 public final class SchemaClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SchemaClient.class);
     private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 10;
     private static final Duration PEER_CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(100);
@@ -60,6 +65,7 @@ public final class SchemaClient {
     private final TargetNodes nodes;
     private final EventLoop loop;
     private final RestoreAgentClient agents;
+    private final RequestBudget budget;
     private @Nullable HostId coordinator;
     private int coordinatorIndex;
     private boolean coordinatorCaughtUp;
@@ -77,6 +83,7 @@ public final class SchemaClient {
         this.nodes = nodes;
         loop = nodes.getLoop();
         agents = nodes.getAgents();
+        budget = new RequestBudget(loop);
     }
 
     /** Allows bulk log entries while the target has no other user table than {@code tableIds}. An empty list forbids them. */
@@ -290,7 +297,28 @@ public final class SchemaClient {
                 .addAllBulkTableIds(bulkTableIds)
                 .build();
         return callCoordinator(endpoint -> agents.applySchemaChanges(endpoint, request))
-                .thenApply(ApplySchemaChangesResponse::getRejectionsList);
+                .thenCompose(response -> response.hasUnsentEntry()
+                        ? relayEntry(response.getUnsentEntry()).thenApply(applied -> response.getRejectionsList())
+                        : CompletableFuture.completedFuture(response.getRejectionsList()));
+    }
+
+    /** Completes once the coordinator has applied the entry. A node whose call fails fetches the entry from another node. */
+    private CompletableFuture<?> relayEntry(BulkEntry entry) {
+        LOGGER.info(
+                "Passing the schema of epoch {} to the nodes, in {} bytes",
+                entry.getEpoch(),
+                entry.getSerializedSize());
+        for (HostId hostId : Sets.difference(nodes.getAnsweringNodes(), nodes.getAvailableCmsMembers())) {
+            loop.onCompletion(
+                    budget.sendRequest(
+                            entry.getSerializedSize(),
+                            () -> nodes.callNode(hostId, endpoint -> agents.appendBulkEntry(endpoint, entry))),
+                    appended -> {},
+                    failure -> LOGGER.info(
+                            "Node {} must fetch epoch {} itself: {}", hostId, entry.getEpoch(), failure.getMessage()));
+        }
+        BulkEntry reference = entry.toBuilder().clearCompressedLogState().build();
+        return callCoordinator(endpoint -> agents.awaitBulkEntry(endpoint, reference));
     }
 
     private TableInspection checkBuilds(HostId hostId, TableInspection inspection) {

@@ -73,6 +73,35 @@ class BulkCreationIT {
                         number, ConsistencyLevel.ALL, "INSERT INTO many.accounts (id, balance) VALUES (1, 5)"));
     }
 
+    @Test
+    void managerPassesALargeEntryToTheNodesOutsideTheCms() {
+        TestCluster cluster =
+                FIXTURE.startCluster(settings -> settings.nodeCount(2).cmsCount(1));
+        cluster.executeDdl(
+                "CREATE KEYSPACE large WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+        // These comments make an entry as large as that of hundreds of tables.
+        cluster.executeDdl(IntStream.range(0, 10)
+                .mapToObj(index -> "CREATE TABLE large.table_" + index + " (id int PRIMARY KEY) WITH comment = '"
+                        + "c".repeat(30_000) + "'")
+                .toArray(String[]::new));
+        cluster.executeCql("INSERT INTO large.table_0 (id) VALUES (1)");
+        String backupId =
+                cluster.runJson("backup", "--include", "large.*").get("id").asText();
+        KeyspaceContents expected = readContents(cluster, "large");
+        cluster.executeDdl("DROP KEYSPACE large");
+
+        cluster.runJson("restore", backupId);
+
+        assertThat(cluster.getManager(1).readLog())
+                .contains("Passing the schema of epoch")
+                .doesNotContain("must fetch epoch");
+        cluster.getNodes().forEach(CassandraNode::kill);
+        cluster.start();
+        cluster.awaitConnectivity();
+        assertThat(readContents(cluster, "large")).isEqualTo(expected);
+        cluster.executeOnNode(2, ConsistencyLevel.ALL, "INSERT INTO large.table_9 (id) VALUES (1)");
+    }
+
     private static long countBulkEntries(TestCluster cluster) {
         return cluster.executeCql("SELECT kind FROM system_views.cluster_metadata_log").all().stream()
                 .filter(row -> "FORCE_SNAPSHOT".equals(row.getString(0)))

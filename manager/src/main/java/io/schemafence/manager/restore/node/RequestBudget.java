@@ -1,4 +1,4 @@
-package io.schemafence.manager.restore.data;
+package io.schemafence.manager.restore.node;
 
 import io.schemafence.manager.eventloop.EventLoop;
 import java.util.ArrayDeque;
@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Bounds the bytes of the requests in flight. gRPC copies a plan of megabytes into direct memory for each node. */
-final class RequestBudget {
+public final class RequestBudget {
     static final int MAX_BYTES = 64 << 20;
 
     private record Request(int byteCount, Runnable sender) {}
@@ -16,12 +16,12 @@ final class RequestBudget {
     private final EventLoop loop;
     private int usedBytes;
 
-    RequestBudget(EventLoop loop) {
+    public RequestBudget(EventLoop loop) {
         this.loop = loop;
     }
 
     /** Starts {@code call} once {@code requestBytes} fit. A larger request than the budget is sent alone. */
-    <T> CompletableFuture<T> sendRequest(int requestBytes, Supplier<CompletableFuture<T>> call) {
+    public <T> CompletableFuture<T> sendRequest(int requestBytes, Supplier<CompletableFuture<T>> call) {
         int byteCount = Math.min(MAX_BYTES, requestBytes);
         CompletableFuture<T> result = new CompletableFuture<>();
         waitingRequests.add(new Request(

@@ -1,4 +1,4 @@
-package io.schemafence.manager.restore.data;
+package io.schemafence.manager.restore.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
