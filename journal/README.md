@@ -148,6 +148,7 @@ One file for each design decision and each fault: the problem, what was tried, a
 - [Deterministic simulation](simulation.md)
 - [Checking the promises from outside](fault-campaign.md)
 - [The restore campaign](restore-campaign.md)
+- [The record check compares with the source](record-check-against-the-source.md)
 - [Random schema histories](schema-histories.md)
 - [An hour with every background task](soak.md)
 - [A local cluster that starts cheaply](local-cluster.md)
