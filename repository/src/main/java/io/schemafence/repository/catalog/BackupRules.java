@@ -68,8 +68,8 @@ final class BackupRules {
         BackupEntry backup = next.before.getBackup(id);
         Pins pins = next.before.reuse().getPins(id);
         next.graph = next.graph.addBackup(id, next.sessions.extendPins(pins, event.sessions()));
-        next.sessions = next.sessions.withRequested(RequestedSelections.ofState(next.before)
-                .addSelection(backup.parameters().selection()));
+        next.sessions = next.sessions.withRequested(
+                RequestedSelections.ofState(next.before).addBackup(backup));
         updateMembers(next, event);
         LossRules.applyFormat4Commit(next, result.losses());
         releasePartialUploads(next, backup, pins, Set.copyOf(result.getMissingHostIds()));

@@ -25,12 +25,17 @@ public record RequestedSelections(List<TableSelection> selections) {
         RequestedSelections requested = state.sessions().requested();
         if (requested.selections.isEmpty()) {
             for (BackupEntry backup : Lists.reverse(ReuseState.sortNewestFirst(state.listBackups()))) {
-                requested = backup.isCommitted()
-                        ? requested.addSelection(backup.parameters().selection())
-                        : requested;
+                requested = backup.isCommitted() ? requested.addBackup(backup) : requested;
             }
         }
         return requested;
+    }
+
+    /** A safety backup counts only as the first, which starts the log. Each later one would cause a gap during its restore. */
+    RequestedSelections addBackup(BackupEntry backup) {
+        return backup.isSafetyBackup() && !selections.isEmpty()
+                ? this
+                : addSelection(backup.parameters().selection());
     }
 
     RequestedSelections addSelection(TableSelection added) {

@@ -2,8 +2,14 @@ package io.schemafence.repository.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.protocol.id.Epoch;
+import io.schemafence.protocol.id.RestoreId;
 import io.schemafence.protocol.selection.TableSelection;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RequestedSelectionsTest {
@@ -29,6 +35,25 @@ class RequestedSelectionsTest {
     void backupOfAllTablesSupersedesEveryOther() {
         assertThat(addSelections(SHOP, NO_CARDS, TableSelection.ALL, NO_USERS, BANK))
                 .containsExactly(TableSelection.ALL);
+    }
+
+    @Test
+    void safetyBackupCountsOnlyAsTheFirst() {
+        BackupEntry safety = new BackupEntry(
+                BackupId.generate(),
+                new BackupParameters(BANK, false, Duration.ofMinutes(1), null, new Epoch(1)),
+                new RecordHeader(
+                        1,
+                        Instant.EPOCH,
+                        RestoreId.generate(Instant.EPOCH, new Random(1)).value()),
+                null,
+                null,
+                null,
+                null);
+
+        assertThat(RequestedSelections.NONE.addSelection(SHOP).addBackup(safety).selections())
+                .containsExactly(SHOP);
+        assertThat(RequestedSelections.NONE.addBackup(safety).selections()).containsExactly(BANK);
     }
 
     private static List<TableSelection> addSelections(TableSelection... selections) {
