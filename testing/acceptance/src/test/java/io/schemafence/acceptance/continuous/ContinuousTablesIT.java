@@ -168,7 +168,7 @@ class ContinuousTablesIT {
                     .forEach(id ->
                             cluster.executeCql("UPDATE logged.counters SET total = total + 3 WHERE id = ?", id % 2));
             if (round == 0) {
-                takeBackup(cluster);
+                storeBases(tables);
             }
             node.flushTables("logged");
             node.compactTables("logged");
@@ -190,7 +190,7 @@ class ContinuousTablesIT {
         Path files = TableFiles.exportTable(node, "loaded", "viewed");
         cluster.executeDdl("TRUNCATE loaded.viewed", renderView("loaded.viewed"));
         insertRows(5, 10, tables);
-        takeBackup(cluster);
+        storeBases(tables);
 
         runWithAgentPaused(() -> node.getJmx().invoke(JmxClient.STORAGE_SERVICE, "bulkLoad", files.toString()));
 
@@ -384,6 +384,16 @@ class ContinuousTablesIT {
                             .all())
                     .isEmpty();
         }
+    }
+
+    /** With a view, the node's first bases wait for its write timeout, which a cut does not. */
+    private static void storeBases(String... tables) {
+        Polling.waitUntil("a backup uses the bases", () -> {
+            String backupId = takeBackup(cluster);
+            return Stream.of(tables)
+                    .flatMap(table -> ContinuousBackups.readTable(cluster, backupId, table).stream())
+                    .allMatch(stored -> stored.base().isPresent());
+        });
     }
 
     private static String takeLogBackup(String... tables) {
