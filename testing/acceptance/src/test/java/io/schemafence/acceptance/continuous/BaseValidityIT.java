@@ -4,11 +4,15 @@ import static io.schemafence.acceptance.continuous.ContinuousBackups.assertResto
 import static io.schemafence.acceptance.continuous.ContinuousBackups.assertUsedLog;
 import static io.schemafence.acceptance.continuous.ContinuousBackups.takeBackup;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.plugin.NodeStateRequest;
+import io.schemafence.protocol.plugin.PluginClient;
+import io.schemafence.protocol.plugin.PluginMethods;
 import io.schemafence.testkit.cluster.CassandraNode;
 import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.process.Polling;
@@ -151,10 +155,20 @@ class BaseValidityIT {
                 .anyMatch(stored -> stored.base().orElseThrow().getAddedSstableCount() > 0);
         assertRestoresTable(cluster, backupId, "shop.repaired");
 
-        CassandraNode joined = cluster.addNode(
-                cluster.describeNode(3).putYaml("auto_bootstrap", true).build());
-        cluster.getAgent(3).start();
+        CassandraNode joined = cluster.addNode(cluster.describeNode(3)
+                .putYaml("auto_bootstrap", true)
+                .addJvmFlags("-Dcassandra.join_ring=false")
+                .build());
         joined.start();
+        // These few rows could arrive before the plugin has started.
+        await().atMost(Polling.TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> new PluginClient(joined.getPluginSocket())
+                                .call(PluginMethods.GET_NODE_STATE, NodeStateRequest.getDefaultInstance()),
+                        state -> !state.getCassandraVersion().isEmpty());
+        joined.runNodetool("join").requireSuccess();
+        cluster.getAgent(3).start();
         cluster.awaitConnectivity();
         String joinedId = takeBackup(cluster, "--require-all-replicas");
 
