@@ -43,3 +43,8 @@ One run at ddbf965f, with 32.3 GiB. The [manager's log](../docs/restore-progress
 The data did not limit this restore. [Sending the schema to the nodes](schema-creation-at-scale.md#the-manager-passes-large-entries-on) did.
 
 Each target receives its ranges from all three saved replicas, so the bytes between agents are three times the imported ones.
+
+## One table of many
+
+`SingleTableRestoreIT` restores one of 20 tables, which share their packs and the runs of the log. For its 2 MB, of 40 MB in the backup, the store sends 3.6 MB, planning's trial merge included.
+The staging makes 9 requests. A reader still reads the index of each of its saved node's runs and segments, so that part grows with the age of the bases.
