@@ -50,3 +50,6 @@ As in [the entry on counters](counter-tables.md#measurement): 5,000 rows of 2 KB
 | `cleanup`, after the replication factor fell to 1 | 10,313,122 | 210,204 |
 
 `BaseValidityIT` checks that no earlier node loses its base to a repair or a bootstrap, and returns the ranges during a cleanup. `ContinuousStreamingIT` returns them after one.
+
+With each rule disabled, a test failed on real nodes: the gain during a cleanup, the gain after one, the observation of a joining node's tables, and the counter tombstone in an added SSTable.
+The test of a stream into a view's base table passed without its rule. Run alone, it had no base to lose, because a node's first bases wait for the write timeout if a view exists. It now waits for the base, and fails.

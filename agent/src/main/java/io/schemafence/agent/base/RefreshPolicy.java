@@ -33,7 +33,7 @@ final class RefreshPolicy {
 
     private static final Duration MAX_UPLOAD_TIMEOUT = Duration.ofMinutes(15);
 
-    /** Half of the lowest gc_grace_seconds of a table with a base. */
+    /** Half of the lowest gc_grace_seconds or TTL for which a base is renewed early. */
     private static final Duration EXPIRING_UPLOAD_TIMEOUT = Duration.ofMinutes(5);
 
     /** Recovery points omit a table without a base while much of it is unstored. */
