@@ -37,6 +37,8 @@ The first rule for [added SSTables](added-sstables.md#purged-tombstones) exempte
 old write still discards the bases, in the first backup or point that saves that replica. What remains is a row that a deletion had superseded, and an old row that was imported on one node and repaired
 while every cut left that node out.
 
+**Found in review.** I had exempted decommissions too. But their source is never saved again, so a client's old write to it, between the last cut and its departure, was counted by no node. Those streams count as writes again.
+
 The notification names no source. The plugin requires Cassandra's stream receiver on its own stack, and that all sessions which are receiving the table are repairs or ring changes. A joining node observes each table from the
 start of its stream, because the rows that a table has when it is first observed count as new. Rows that take the write path, for a view or `cdc`, cannot be told from a client's.
 

@@ -27,11 +27,10 @@ final class IncomingStreams implements StreamManager.StreamListener, AutoCloseab
     private static final Field RECEIVERS = FBUtilities.getProtectedField(StreamSession.class, "receivers");
     private static final Field DONE = FBUtilities.getProtectedField(StreamReceiveTask.class, "done");
 
-    /** These copy rows that another replica of the table has. A bulk load, or an unknown operation, can have any. */
+    /** These copy rows from a node that stays in the ring, and so keeps its history of writes. A decommissioned one does not. */
     private static final Set<StreamOperation> REPLICA_OPERATIONS = Set.of(
             StreamOperation.REPAIR,
             StreamOperation.BOOTSTRAP,
-            StreamOperation.DECOMMISSION,
             StreamOperation.RELOCATION,
             StreamOperation.RESTORE_REPLICA_COUNT,
             StreamOperation.REBUILD);

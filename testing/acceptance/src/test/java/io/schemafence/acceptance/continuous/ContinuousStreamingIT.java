@@ -14,6 +14,7 @@ import io.schemafence.acceptance.continuous.ContinuousBackups.StoredTable;
 import io.schemafence.protocol.format.TableBase;
 import io.schemafence.repository.manifest.DataEntries;
 import io.schemafence.testkit.cluster.CassandraNode;
+import io.schemafence.testkit.cluster.JmxClient;
 import io.schemafence.testkit.process.Polling;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ class ContinuousStreamingIT {
         insertRows("moved.items", 0, 100, 1, ConsistencyLevel.ALL);
         cluster.executeDdl("CREATE TABLE moved.kept (id int PRIMARY KEY, amount int)");
         insertRows("moved.kept", 0, 100, 1, ConsistencyLevel.ALL);
+        cluster.executeDdl("CREATE TABLE moved.undeleted (id int PRIMARY KEY, amount int)");
+        IntStream.range(0, 50).forEach(id -> cluster.executeCql("DELETE FROM moved.undeleted WHERE id = ?", id));
         takeBackup(cluster);
         ContinuousBackups.awaitBases(cluster);
         cluster.runJson("schedule", "pause");
@@ -174,12 +177,9 @@ class ContinuousStreamingIT {
     private void assertDecommissionKeepsUncleanedBase() {
         cluster.executeDdl("DROP KEYSPACE repaired");
         insertRows("moved.kept", 100, 120, 1, ConsistencyLevel.ALL);
-        for (String table : List.of("items", "own")) {
-            List<String> command = new ArrayList<>(List.of("forcecompact", "moved", table));
-            IntStream.range(0, 50).forEach(id -> command.add(Integer.toString(id)));
-            cluster.getNode(2).flushTables("moved", table);
-            cluster.getNode(2).runNodetool(command.toArray(String[]::new)).requireSuccess();
-        }
+        List.of("items", "own").forEach(table -> purgeTombstones(cluster.getNode(2), table));
+        cluster.getNodes().forEach(node -> purgeTombstones(node, "undeleted"));
+        writeOldRowsTo(cluster.getNode(2));
         cluster.getNode(2).runNodetool("decommission", "--force").requireSuccess();
         cluster.getAgent(2).stop();
         cluster.getNode(2).kill();
@@ -189,10 +189,35 @@ class ContinuousStreamingIT {
         StoredTable stored = Iterables.getOnlyElement(ContinuousBackups.readTable(cluster, backupId, "moved.kept"));
         assertThat(stored.base().orElseThrow().getAddedSstableCount()).isPositive();
         assertRestoresTable(cluster, backupId, "moved.kept");
+        assertRestoresTable(cluster, backupId, "moved.undeleted");
         assertThat(ContinuousBackups.restoreRows(cluster, backupId, "moved.items"))
                 .hasSize(70)
                 .isEqualTo(readRows(cluster, "moved.own"))
                 .isEqualTo(readRows(cluster, "moved.items"));
+    }
+
+    private static void purgeTombstones(CassandraNode node, String table) {
+        List<String> command = new ArrayList<>(List.of("forcecompact", "moved", table));
+        IntStream.range(0, 50).forEach(id -> command.add(Integer.toString(id)));
+        node.flushTables("moved", table);
+        node.runNodetool(command.toArray(String[]::new)).requireSuccess();
+    }
+
+    /** The other node's base has tombstones that would hide these rows, and no backup saves {@code node} again. */
+    private void writeOldRowsTo(CassandraNode node) {
+        for (int id = 0; id < 50; id++) {
+            Object replicas = node.getJmx()
+                    .invoke(
+                            JmxClient.STORAGE_SERVICE,
+                            "getNaturalEndpointsWithPort",
+                            "moved",
+                            "undeleted",
+                            Integer.toString(id))
+                    .orElseThrow();
+            if (replicas.toString().contains(node.getAddress() + ":")) {
+                cluster.executeCql("INSERT INTO moved.undeleted (id, amount) VALUES (?, 1) USING TIMESTAMP 1", id);
+            }
+        }
     }
 
     private static long sumBytes(StoredTable stored) {
