@@ -46,4 +46,6 @@ The last column is the price: on a distant store, a short queue is noticed only 
 ## Result
 
 A real node stored a base of 250 MB through a proxy with the log-normal latency of the problem in 18 s. With 0.3.0 it had stored 101 MB after 60 s, and a constant 200 ms gave 20 s.
-The deadline for 9,000 tables has only unit tests.
+
+A real node with 3,000 tables and `base_age: 4m`, so a deadline of 60 s, lost its agent's bases and log while 320 MB of rows were written. On a machine with a load of 200, every table had a new base 25 to 40 s after the
+agent's start, and `status` never showed a late one. A paced batch of 1,024 tables and 120 MB took 14 s. The log shows no other batch, so recovery points stored the rest. A gap that is too large for points to help has only unit tests.

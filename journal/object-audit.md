@@ -64,6 +64,7 @@ trailer or a temporarily restored archive. A false report would then have hidden
 | `AuditIT`: no budget, rollbacks with and without an agent's restart, a loss during a backup, the background pass, a late pass | Passes |
 | 29 rollbacks before or during backups of three nodes without a budget | 3 backups failed for a lost root, and 26 passed `verify --read-data` |
 | `CatalogIntegrityIT` and `DamageIT` without a budget | The tests of rollbacks pass. `backupThatMissesAPackMarksEveryBackup` fails, which is the changed promise |
+| `LostObjectIT` without a budget (49b9955c) | Passes, in one run |
 | A repository and an agent's state of 6981cac | The first backup uploads nothing. After `cleanup --full`, an old backup, a new one and a point verify and restore equal rows |
 
 ## What remains

@@ -7,6 +7,7 @@ import io.schemafence.manager.simulation.Environment;
 import io.schemafence.manager.simulation.PlantedBug;
 import io.schemafence.manager.simulation.SimulatedManager;
 import io.schemafence.manager.simulation.SimulatedNode;
+import io.schemafence.protocol.format.MissingNode;
 import io.schemafence.protocol.format.NodeStepTimes;
 import io.schemafence.protocol.format.RootManifest;
 import io.schemafence.protocol.format.SavedNode;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -163,6 +165,41 @@ class SlowNodeTest {
         slowNode.snapshotMillis = 450;
 
         assertThat(runBackup().requireResult().coverage()).isEqualTo(Coverage.ALL);
+    }
+
+    @Test
+    void largeClusterPaysTheFullWaitOnlyOnce() throws InterruptedException {
+        try (Environment large = new Environment(1, PlantedBug.NONE, 40)) {
+            SimulatedManager largeManager = new SimulatedManager(large, BackupSettings.DEFAULT, Duration.ZERO);
+            largeManager.startLogs();
+            large.scheduler.sleep(1_000);
+            large.cluster.getNodes().get(1).snapshotMillis = SLOW_MILLIS;
+            large.cluster.getNodes().get(3).manifestMillis = SLOW_MILLIS;
+
+            BackupId id = largeManager.runBackup(TableSelection.ALL, null);
+
+            BackupEntry backup = large.checker.openCatalog().read().getBackup(id);
+            assertThat(backup.isRestorable()).isTrue();
+            assertThat(RootManifests.read(large.store, backup.requireResult().rootManifest())
+                            .getMissingNodesList())
+                    .map(MissingNode::getReason)
+                    .satisfiesExactlyInAnyOrder(
+                            reason -> assertThat(reason).contains("snapshot 500 ms"),
+                            reason -> assertThat(reason).contains(" 100 ms"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, RESTORABLE", "1000000, DATA_ONLY"})
+    void failedDryRunOfDefinitionsRepeatsOnlyTheBarrier(int failureCount, BackupStatus expectedStatus)
+            throws InterruptedException {
+        environment.cluster.changeSchema();
+        environment.failingValidationCount = failureCount;
+
+        assertThat(runBackup().getStatus()).isEqualTo(expectedStatus);
+
+        assertThat(environment.failingValidationCount).isLessThanOrEqualTo(failureCount - 7);
+        assertThat(nodes).allMatch(node -> node.attemptCount == 1);
     }
 
     @Test

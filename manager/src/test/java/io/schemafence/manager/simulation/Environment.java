@@ -20,6 +20,9 @@ public final class Environment implements AutoCloseable {
     /** The repository without faults or delays. Every change to it is checked. */
     public final ObjectStore store;
 
+    /** The number of dry runs of definitions that are still to fail. */
+    public int failingValidationCount;
+
     final SplittableRandom random;
     final PlantedBug bug;
     /** The keys for which any process has sent an unconditional write. */
@@ -40,7 +43,7 @@ public final class Environment implements AutoCloseable {
         this(seed, bug, SimulatedCluster.NODE_COUNT);
     }
 
-    Environment(long seed, PlantedBug bug, int nodeCount) {
+    public Environment(long seed, PlantedBug bug, int nodeCount) {
         this.random = new SplittableRandom(seed);
         this.bug = bug;
         cluster = new SimulatedCluster(this, nodeCount);

@@ -81,6 +81,10 @@ final class SimulatedNetwork implements AgentClient {
     @Override
     public CompletableFuture<ApplySchemaChangesResponse> validateSchemaChanges(
             String endpoint, ApplySchemaChangesRequest request) {
+        if (environment.failingValidationCount > 0) {
+            environment.failingValidationCount--;
+            return CompletableFuture.failedFuture(new AgentException(AgentException.Kind.FAILED, "Simulated failure"));
+        }
         return CompletableFuture.completedFuture(ApplySchemaChangesResponse.getDefaultInstance());
     }
 

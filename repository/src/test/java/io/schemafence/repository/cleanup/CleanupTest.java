@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemafence.protocol.id.BackupId;
 import io.schemafence.repository.catalog.CatalogFixture;
+import io.schemafence.repository.catalog.SpaceReserve;
 import io.schemafence.store.ForwardingObjectStore;
 import io.schemafence.store.MetadataCopies;
 import io.schemafence.store.MeteredObjectStore;
@@ -97,6 +98,28 @@ class CleanupTest {
         // For each node and for the root: 3 manifests, at most 9 listings and 2 deletions. The root has a third
         // deletion.
         assertThat(metered.getRequestCount()).isLessThanOrEqualTo(1 + 4 * 14 + 1);
+        assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+    }
+
+    @Test
+    void deletionBeforeAnExpiryFollowsEmbeddedNodeManifests() {
+        List<BackupId> ids =
+                IntStream.range(0, 12).mapToObj(index -> history.takeBackup()).toList();
+        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        ids.subList(0, 8).forEach(history::expireBackup);
+        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        SpaceReserve reserve = new SpaceReserve(fixture.getStore());
+        reserve.fillReserve();
+        fixture.getStore()
+                .delete(fixture.getStore()
+                        .list(ObjectKeys.CATALOG_PREFIX + "reserve/")
+                        .map(StoredObject::key)
+                        .filter(key -> !key.endsWith("created"))
+                        .toList());
+
+        new Cleanup(fixture.getStore(), fixture.getCatalog(), Runnable::run).deleteBeforeExpiry(ids.subList(8, 11));
+
+        ids.subList(8, 11).forEach(history::expireBackup);
         assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
     }
 

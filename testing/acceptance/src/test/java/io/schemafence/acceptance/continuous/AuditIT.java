@@ -3,11 +3,12 @@ package io.schemafence.acceptance.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.schemafence.acceptance.AcceptanceFixture;
 import io.schemafence.acceptance.TestCluster;
+import io.schemafence.protocol.id.BackupId;
+import io.schemafence.repository.catalog.Catalog;
 import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoredObject;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -93,10 +95,12 @@ class AuditIT {
                 .until(
                         () -> ContinuousBackups.takeBackup(cluster),
                         id -> listNodeKeys().stream().noneMatch(key -> key.contains(id + "/manifest-")));
-        String rootKey = store.list("backups/" + backupId + "/")
-                .map(StoredObject::key)
-                .filter(key -> key.matches(".*/root-\\w+"))
-                .collect(MoreCollectors.onlyElement());
+        String rootKey = new Catalog(store, Clock.systemUTC(), Runnable::run)
+                .read()
+                .getBackup(BackupId.parse(backupId))
+                .requireResult()
+                .rootManifest()
+                .getKey();
         byte[] content = store.get(rootKey);
         byte[] corrupt = content.clone();
         corrupt[10]++;
