@@ -33,6 +33,22 @@ The exception is a kill in the milliseconds between a compaction's commit and it
 - **Cassandra replays purged tombstones.** After `forcecompact` has left a table without files, nothing marks its part of the commit log as flushed. The first test of a write after a purge
   therefore had nothing to hide, until it dropped a table to delete the segments.
 
+## Measurements
+
+`bench crash --api --megabytes 200 --heap 1500m --write-rate 500 --window-seconds 45`, once, at a load of about 200 on 32 cores, so only the bytes mean much. The node had 97 MB.
+
+| Figure | Result | Goal |
+| --- | --- | --- |
+| Tables that kept their base | 99 of 101 | |
+| Uploaded by the crashed node beside its log | 26 MB, or 27% | 5% |
+| Of that, the SSTables that joined the bases | 4.5 MB | |
+| Of that, the first backup after the restart, with the snapshots of two tables | 13.6 MB | |
+| Uploaded by each peer beside its log, with all manifests | 0.3% | None |
+| Slowest of 29 backups; oldest point | 1.03 s; 32 s | 3 s; 45 s |
+
+The two tables were the counter table, and the busiest one, to which the workload had added a column while the node was down. So the rule on definitions, and not the one on
+compactions that I had expected, decides the cost under frequent schema changes. The startup watch sees each epoch that the node catches up on, so it could apply the usual rule for schema changes instead.
+
 ## Tests
 
 `CrashContinuityIT` has a purge before the crash with a later, older write; a purge that the log lacks; a row that only the log has; and the peer's base.
