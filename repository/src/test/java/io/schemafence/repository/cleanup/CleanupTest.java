@@ -104,9 +104,7 @@ class CleanupTest {
     @Test
     void deletionBeforeAnExpiryFollowsEmbeddedNodeManifests() {
         List<BackupId> ids =
-                IntStream.range(0, 12).mapToObj(index -> history.takeBackup()).toList();
-        runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
-        ids.subList(0, 8).forEach(history::expireBackup);
+                IntStream.range(0, 30).mapToObj(index -> history.takeBackup()).toList();
         runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
         SpaceReserve reserve = new SpaceReserve(fixture.getStore());
         reserve.fillReserve();
@@ -117,10 +115,14 @@ class CleanupTest {
                         .filter(key -> !key.endsWith("created"))
                         .toList());
 
-        new Cleanup(fixture.getStore(), fixture.getCatalog(), Runnable::run).deleteBeforeExpiry(ids.subList(8, 11));
+        // The objects that a backup has reused are in directories that only its manifests lead to.
+        for (BackupId id : ids.subList(0, 25)) {
+            new Cleanup(fixture.getStore(), fixture.getCatalog(), Runnable::run).deleteBeforeExpiry(List.of(id));
+            history.expireBackup(id);
 
-        ids.subList(8, 11).forEach(history::expireBackup);
-        assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+            assertThat(listStoredKeys()).isEqualTo(history.getRetainedKeys());
+            runCleanup(fixture.getStore(), CleanupOptions.DEFAULT);
+        }
     }
 
     @Test
