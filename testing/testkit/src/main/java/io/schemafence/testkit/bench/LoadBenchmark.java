@@ -35,7 +35,7 @@ public final class LoadBenchmark {
         source = environment.getSource();
     }
 
-    /** Restores only the slowest backup, because each restore needs a new cluster. */
+    /** Restores only the warm-up backup and the slowest other one, because each restore needs a new cluster. */
     public String measureLatency() {
         runUnderTraffic(traffic -> new LatencyComparison(traffic, report, window -> {})
                 .compareWithPauses(
@@ -133,9 +133,11 @@ public final class LoadBenchmark {
     private void measureBackup(Traffic traffic, String name) {
         Traffic.ObservedBackup backup = traffic.observeBackup(() -> environment.measureBackup(name));
         double seconds = report.getLastSample(name + " s");
-        if (name.equals(LatencyComparison.MEASURED_BACKUP) && seconds > maxBackupSeconds) {
+        if (!name.equals(LatencyComparison.MEASURED_BACKUP)) {
+            uncheckedBackups.add(backup);
+        } else if (seconds > maxBackupSeconds) {
             maxBackupSeconds = seconds;
-            uncheckedBackups.clear();
+            uncheckedBackups.subList(1, uncheckedBackups.size()).clear();
             uncheckedBackups.add(backup);
         }
     }
