@@ -21,6 +21,11 @@ The packs of SSTables are in table order, so they are consumed one after another
 the cache's whole capacity have passed without one of it. That frees the packs with many dead bytes. A log's pack can be idle while a large table of small files is read; its
 remaining extents are then downloaded a second time.
 
+## When it is used
+
+The restored tables must be half of a node's bases, and half of the entries of its runs. With only the first condition, the restore of a backup of one table read the other tables' log:
+42.9 MB for 16 MB in `ShuffleProtocolIT`. A run's index is in its pack, so indexing the log through the cache downloaded every run. It went unnoticed while `downloaded_bytes` counted extents.
+
 ## Damage
 
 The cache must not turn one corrupt extent into a failure of all tables in its pack, nor a bad local disk into a damaged backup. Any failed download leaves the pack to ranged

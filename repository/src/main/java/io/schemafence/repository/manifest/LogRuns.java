@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 
@@ -43,6 +44,29 @@ public final class LogRuns {
         ShortBuffer hashes = run.getTableHashes().asReadOnlyByteBuffer().asShortBuffer();
         short hash = computeHash(tableId);
         return !run.hasTableHashes() || IntStream.range(0, hashes.limit()).anyMatch(index -> hashes.get(index) == hash);
+    }
+
+    /**
+     * Estimates the share of {@code tableIds} in the entries of {@code runs}, from the manifest alone. It is 1 without entries.
+     * A run without hashes counts as one of the fewest tables that have none.
+     */
+    public static double estimateSelectedFraction(List<LogRun> runs, Set<TableId> tableIds) {
+        Set<Short> selectedHashes = tableIds.stream().map(LogRuns::computeHash).collect(Collectors.toSet());
+        long entryCount = 0;
+        long selectedCount = 0;
+        for (LogRun run : runs) {
+            if (run.hasTableHashes()) {
+                ShortBuffer hashes = run.getTableHashes().asReadOnlyByteBuffer().asShortBuffer();
+                entryCount += hashes.limit();
+                selectedCount += IntStream.range(0, hashes.limit())
+                        .filter(index -> selectedHashes.contains(hashes.get(index)))
+                        .count();
+            } else if (run.hasIndex()) {
+                entryCount += MAX_HASHED_TABLE_COUNT;
+                selectedCount += Math.min(MAX_HASHED_TABLE_COUNT, tableIds.size());
+            }
+        }
+        return entryCount == 0 ? 1 : (double) selectedCount / (double) entryCount;
     }
 
     private static short computeHash(TableId tableId) {
