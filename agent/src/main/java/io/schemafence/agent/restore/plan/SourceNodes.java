@@ -27,10 +27,7 @@ import io.schemafence.protocol.id.TableId;
 import io.schemafence.protocol.input.InvalidInputException;
 import io.schemafence.repository.coverage.SavedCoverageCache;
 import io.schemafence.repository.cql.SystemKeyspaces;
-import io.schemafence.repository.manifest.LogRuns;
 import io.schemafence.repository.manifest.NodeManifestReader;
-import io.schemafence.repository.pack.PackIndexes;
-import io.schemafence.store.ObjectKeys;
 import io.schemafence.store.ObjectStore;
 import io.schemafence.store.StoreException;
 import java.io.Closeable;
@@ -206,31 +203,14 @@ public final class SourceNodes implements Closeable {
                 : Optional.empty();
     }
 
-    /**
-     * Returns the lesser of the shares of {@code tables} in a node's bases and in its log, or 0 if it has no readable manifest. An
-     * empty base counts too. The log also has the tables that the backup did not select.
-     */
+    /** See {@link SelectedFractions#computeFraction}. Returns 0 if the node has no readable manifest. */
     public double computeSelectedFraction(HostId hostId, List<PlannedTable> tables) {
-        Map<TableId, Long> sizes = new HashMap<>();
-        List<LogRun> runs = new ArrayList<>();
+        DoubleAdder fraction = new DoubleAdder();
         if (manifestReferences.containsKey(hostId)) {
-            var unused = DamagedObjects.catchDamage(() -> {
-                NodeManifestReader manifest = openManifest(hostId);
-                sizes.putAll(manifest.sumByTable(size -> size + 1));
-                runs.addAll(manifest.getManifest().getLogRunsList());
-            });
+            var unused = DamagedObjects.catchDamage(
+                    () -> fraction.add(SelectedFractions.computeFraction(openManifest(hostId), tables)));
         }
-        // The runs of 0.3.0 have objects of their own for their indexes, and no hashes.
-        runs.removeIf(
-                run -> !ObjectKeys.hasKind(run.getIndex().getKey(), PackIndexes.PACK_KIND) && !run.hasTableHashes());
-        Set<TableId> tableIds = tables.stream().map(PlannedTable::id).collect(Collectors.toSet());
-        long totalBytes = sizes.values().stream().mapToLong(Long::longValue).sum();
-        long selectedBytes = tableIds.stream()
-                .mapToLong(tableId -> sizes.getOrDefault(tableId, 0L))
-                .sum();
-        return Math.min(
-                (double) selectedBytes / (double) Math.max(1, totalBytes),
-                LogRuns.estimateSelectedFraction(runs, tableIds));
+        return fraction.sum();
     }
 
     /**
