@@ -41,3 +41,8 @@ It also refuses a corrupt replica. Only clusters of three or more nodes can omit
 
 The fixture waited 20 s for the bases of a new table, and then went on. That happened 21 times in a full run: `TableStatusIT` had paused renewals, and `UnreadableReplicaIT` had kept a corrupt table.
 The timeout now fails the test. Under load, `TableStatusIT` went from 526 s to 169 s, of which 240 s were those waits.
+
+## A restore with more rows than its source
+
+Once the log outlasted a kill, `CrashIT.replicasThatCrashedTogetherCountAfterARepair` failed in a full run. It kills all replicas under the periodic commit log. They had lost the last 6 of 500 acknowledged rows,
+which the stored log still had, and the test required equal rows. The restore was right, so the test now requires every live row, and only acknowledged ones.

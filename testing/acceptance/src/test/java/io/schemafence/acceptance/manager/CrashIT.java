@@ -43,7 +43,7 @@ class CrashIT {
     @Test
     @Order(1)
     void replicasThatCrashedTogetherCountAfterARepair() {
-        repaired.appendRows(500, 8);
+        int rowCount = repaired.appendRows(500, 8);
         cluster.getNodes().parallelStream().forEach(CassandraNode::kill);
         startNodes();
 
@@ -61,7 +61,10 @@ class CrashIT {
         JsonNode afterRepair = checks.backUpWithoutAgent(3, repaired);
         GapChecks.assertQuorum(afterRepair);
         cluster.runJson("restore", afterRepair.path("id").asText(), "--rename", "repaired=restored");
-        assertThat(readIds("restored.numbers")).isNotEmpty().isEqualTo(readIds(repaired.getName()));
+        List<Integer> liveIds = readIds(repaired.getName());
+        assertThat(liveIds).isNotEmpty();
+        // The stored log can have the last acknowledged rows, which every replica has lost.
+        assertThat(readIds("restored.numbers")).containsAll(liveIds).allMatch(id -> id >= 0 && id < rowCount);
     }
 
     @Test

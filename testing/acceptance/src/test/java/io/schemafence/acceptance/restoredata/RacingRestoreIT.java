@@ -125,8 +125,7 @@ class RacingRestoreIT {
         cluster.executeCql("INSERT INTO resumed.items (k) VALUES (-1)");
         cluster.start();
         SafetyBackups.awaitSnapshots(cluster, 2);
-        // The trigger appears before the successor reads the schema again, which would find it missing and create it
-        // anew.
+        // The trigger appears before the successor reads the schema again, which would undo an earlier drop.
         Polling.waitUntil(
                 "the successor has blocked writes",
                 () -> cluster.getManager(1).readLog().indexOf(restoreId + " has blocked writes", logLength) >= 0);
