@@ -175,8 +175,9 @@ class CrashContinuityIT {
     @Order(3)
     void rowThatOnlyTheLogHasDoesNotReturnAfterAnotherReplicaHasPurgedItsDeletion() throws IOException {
         createTables("shared.lost");
-        cluster.getNodes().forEach(each -> each.flushTables("shared"));
         takeBackup();
+        // The flush records the new generation at once.
+        cluster.getNodes().forEach(each -> each.flushTables("shared"));
         cluster.executeOnNode(2, ConsistencyLevel.ALL, "INSERT INTO shared.lost (id, amount) VALUES (-1, 0)");
         TableJournals.awaitStoredLog(cluster, 2, "shared.lost");
         String logId = readLogId(2);
