@@ -24,7 +24,10 @@ remaining extents are then downloaded a second time.
 ## When it is used
 
 The restored tables must be half of a node's bases, and half of the entries of its runs. With only the first condition, the restore of a backup of one table read the other tables' log:
-42.9 MB for 16 MB in `ShuffleProtocolIT`. A run's index is in its pack, so indexing the log through the cache downloaded every run. It went unnoticed while `downloaded_bytes` counted extents.
+42.9 MB for 16 MB in `ShuffleProtocolIT`. A run's index is in its pack, so indexing the log through the cache downloaded every run.
+
+For the same reason `ShuffleScheduleIT` read 241 MB for 120 MB: an idle table's old base kept runs whose other records a newer base had replaced. Indexes now bypass the cache, which costs
+their requests. A pack with one needed extent is still read whole. Both went unnoticed while `downloaded_bytes` counted extents.
 
 ## Damage
 

@@ -196,9 +196,8 @@ public final class BackupDownloader {
         try (sources;
                 CachingPackStore packs =
                         new CachingPackStore(store, output, computeCacheBytes(sources, hostId, tables, output));
-                SourceNodes cachedSources = new SourceNodes(packs, root, manifestReaders, output);
                 StagingPipeline pipeline = new StagingPipeline(resources, packs, options, path, directory)) {
-            pipeline.stageTables(cachedSources, tables);
+            pipeline.stageTables(sources, tables);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("The download was interrupted", e);

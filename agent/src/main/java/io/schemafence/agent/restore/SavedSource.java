@@ -34,10 +34,9 @@ final class SavedSource implements Closeable {
     private final HostId hostId;
     private final List<PlannedTable> restoredTables;
     private final PacedPackStore store;
-    private final Executor manifestReaders;
     private final Path directory;
     private final long cacheBytes;
-    private final SourceNodes uncachedNodes;
+    private final SourceNodes nodes;
     private final Map<String, ImmutableRangeSet<Long>> ownedRanges = new ConcurrentHashMap<>();
     private final Interner<ImmutableRangeSet<Long>> rangeSets = Interners.newStrongInterner();
     private final Closer resources = Closer.create();
@@ -64,11 +63,10 @@ final class SavedSource implements Closeable {
             long cacheBytes) {
         this.hostId = hostId;
         this.restoredTables = restoredTables;
-        this.manifestReaders = manifestReaders;
         store = new PacedPackStore(staging.getStore(), staging.getThrottles());
         this.directory = directory;
         this.cacheBytes = cacheBytes;
-        uncachedNodes = resources.register(new SourceNodes(store, root, manifestReaders, directory));
+        nodes = resources.register(new SourceNodes(store, root, manifestReaders, directory));
     }
 
     /** Returns the tables as this node saved them, in those of {@code ranges} that it replicated. */
@@ -117,21 +115,20 @@ final class SavedSource implements Closeable {
     }
 
     private Contents selectContents() {
-
-        if (cacheBytes == 0 || uncachedNodes.computeSelectedFraction(hostId, restoredTables) < MIN_CACHED_FRACTION) {
-            return new Contents(uncachedNodes, store);
+        if (cacheBytes == 0 || nodes.computeSelectedFraction(hostId, restoredTables) < MIN_CACHED_FRACTION) {
+            return new Contents(nodes, store);
         }
         CachingPackStore cache = new CachingPackStore(store, directory, cacheBytes);
         resources.register(cache::close);
-        return new Contents(
-                resources.register(new SourceNodes(cache, uncachedNodes.getRoot(), manifestReaders, directory)), cache);
+        // The runs' indexes bypass the cache, which would otherwise download packs whose records a newer base has
+        // replaced.
+        return new Contents(nodes, cache);
     }
 
     private ImmutableRangeSet<Long> getOwnedRanges(String keyspace) {
         return ownedRanges.computeIfAbsent(
                 keyspace,
-                unused -> rangeSets.intern(uncachedNodes
-                        .findReplicas(keyspace, TokenRanges.WHOLE_RING, Optional.empty())
+                unused -> rangeSets.intern(nodes.findReplicas(keyspace, TokenRanges.WHOLE_RING, Optional.empty())
                         .getOrDefault(hostId, ImmutableRangeSet.of())));
     }
 }

@@ -97,7 +97,9 @@ class ShuffleScheduleIT {
     void datacenterWithoutReplicasReadsNothingAndLimitsNoBatch() {
         JsonNode restore = target.runJson("restore", backupId, "--rename", "shop=whole", "--replication", "east=2");
 
-        assertThat(restore.get("downloaded_bytes").asLong()).isCloseTo(2 * TABLE_BYTES, withinPercentage(10));
+        // A pack that has the counters' log is read whole, with up to 8 MB of rows that the base has too.
+        assertThat(restore.get("downloaded_bytes").asLong())
+                .isBetween(2 * TABLE_BYTES * 9 / 10, 2 * (TABLE_BYTES + 10_000_000));
         assertRows("whole");
     }
 
