@@ -52,11 +52,11 @@ public final class SegmentReader {
 
     /** Reads the segment's index with one request. */
     public static SegmentReader open(ObjectStore repository, BlobReference indexReference) {
-        ObjectStore store = repository;
-        if (isInline(indexReference)) {
-            store = new MemoryObjectStore();
-            store.put(indexReference.getKey(), indexReference.getInlineObject().toByteArray());
-        }
+        ObjectStore store = isInline(indexReference)
+                ? MemoryObjectStore.withObject(
+                        indexReference.getKey(),
+                        indexReference.getInlineObject().toByteArray())
+                : repository;
         SegmentIndex index = Blobs.readMessage(store, indexReference, SegmentIndex.parser());
         long blockEntryCount = index.getBlocksList().stream()
                 .mapToLong(BlockReference::getEntryCount)

@@ -17,6 +17,13 @@ import java.util.stream.Stream;
 public final class MemoryObjectStore implements ObjectStore {
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
+    /** Returns a store with one object, through which a reader of stored objects can read {@code content}. */
+    public static MemoryObjectStore withObject(String key, byte[] content) {
+        MemoryObjectStore store = new MemoryObjectStore();
+        store.put(key, content);
+        return store;
+    }
+
     @Override
     public void put(String key, ObjectContent content) {
         try (InputStream input = content.openStream()) {
