@@ -22,5 +22,8 @@ Otherwise it lists one series and reads one entry, beside the root manifest's wr
 **A wrong expectation.** The product was to shrink. The commit removes 848 lines of product code and adds 1,073, imports included. The readers did shrink: `LossPoints`, `LossBaseline` and the inference in
 `status` and the window are gone. But records of format 4 must still replay to the same holds, the new record needs its stored form, and the carried baselines are new.
 
+**Review.** On real nodes, a reviewer found no missed loss and no false alarm after a downtime longer than the window, a second loss before the release, a restart with `DROP KEYSPACE`,
+and a loss with a drop and a creation while points were paused. A loss that 0.3.0 had recorded on a real node was still reported and held by this version, and its last point was intact. Such a record names no point.
+
 **What it does not close.** A sole replica that loses a commit log segment after a crash reports nothing, and [a repair and a loss between two sources](repaired-power-losses-report-loss.md) have no order.
 Without points, `status` reports a loss only from the next backup on; until then `latest` is still a backup from before it.

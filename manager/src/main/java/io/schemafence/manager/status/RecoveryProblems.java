@@ -19,7 +19,10 @@ final class RecoveryProblems {
     }
 
     static Problem describeLoss(RecordedLoss loss) {
-        String points = loss.position() == null ? ". The recovery points that follow it are kept" : "";
+        String points = loss.position() == null
+                ? ". The recovery points that follow it are kept, and those from before the loss have newer rows:"
+                        + " see `schemafence list --recovery-window`"
+                : "";
         return new Problem(
                 "data_lost",
                 "A node has lost data in ranges that have no other intact replica. " + loss.heldId()
