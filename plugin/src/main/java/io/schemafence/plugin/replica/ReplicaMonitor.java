@@ -103,19 +103,29 @@ public final class ReplicaMonitor implements AutoCloseable {
                     CrashMonitor.open(directory, ledger),
                     lastPlacementEpoch,
                     fillRecords);
-            // The losses are durable before the inventory that shows them is replaced.
-            monitor.inventory.watchTables(ClusterMetadata.current());
-            if (startupCheck.isPresent()) {
-                startupCheck.get().finishCheck(ledger);
-            }
-            monitor.inventory.refreshInventory(ClusterMetadata.current());
-            startupCheck.ifPresent(InventoryCheck::endCheck);
+            monitor.startInventory(startupCheck);
             monitor.diskThread.start();
             monitor.gapThread.start();
             return monitor;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The losses are durable before the inventory that shows them is replaced. */
+    private void startInventory(Optional<InventoryCheck> startupCheck) throws IOException {
+        try {
+            inventory.watchTables(ClusterMetadata.current());
+            if (startupCheck.isPresent()) {
+                startupCheck.get().finishCheck(ledger);
+            }
+            inventory.refreshInventory(ClusterMetadata.current());
+        } catch (IOException | RuntimeException e) {
+            // A recorded drain would make the rest of this process pass for observed.
+            close();
+            throw e;
+        }
+        startupCheck.ifPresent(InventoryCheck::endCheck);
     }
 
     /**

@@ -211,7 +211,9 @@ class CrashContinuityIT {
     @Test
     @Order(4)
     void pluginThatFailsAfterItHasPausedCompactionLeavesItRunningAndCausesAGap() throws IOException {
+        String logId = readLogId(2);
         node.stop();
+        int logLength = node.readLog().length();
         // The plugin replaces this file only when it resumes.
         Path obstacle =
                 Files.createDirectory(node.getDataDirectory().resolve("schemafence-plugin/sstable-inventory.new"));
@@ -227,11 +229,8 @@ class CrashContinuityIT {
         Files.delete(obstacle);
         startNode();
 
-        Polling.waitUntil(
-                "the log has a gap",
-                () -> readLogStatus(cluster, cluster.getAgent(2))
-                        .getLastGapCause()
-                        .contains("without the plugin"));
+        Polling.waitUntil("the log has a gap", () -> !List.of("", logId).contains(readLogId(2)));
+        assertThat(node.readLog().substring(logLength)).doesNotContain("Resumed log");
         assertThat(node.readLog()).doesNotContain("has lost the SSTables");
     }
 
