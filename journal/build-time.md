@@ -68,3 +68,7 @@ Quick builds skip the training, which every changed jar would repeat. `-Dclass.a
 | More forks of cluster tests | The load average already peaks above 100 |
 
 Unit tests have 6 forks instead of 4 on 32 cores, since the machine is mostly idle while the simulations of `manager` run.
+
+The first full run with the archives shows no gain, and cannot: its 760 cluster tests took 34:15 and 628 CPU minutes beside the linters, the unit tests and other builds' clusters, at a load average of up to 240.
+Those clusters ran under `nice` and still took a third of the CPU time, because each process starts in its own session, and the kernel's autogroups share the processors equally among sessions.
+`BenchmarkIT` took 1,147 s in that run, and is now two classes. The durations are from it, with those of the first 16 classes scaled by 0.6.
