@@ -27,6 +27,23 @@ A trap: the plugin reports an Accord table's cause as `accord` even if the log d
 The first plan was a sync point in every tenth point. Then nine of ten points of a healthy cluster are `incomplete`, and lose acknowledged transactions. So each point runs one, and
 only failures reduce that to every tenth. A sync point makes a point take 7 s, which adds to the age of the newest; the next point therefore starts earlier by what the last took beyond 2 s.
 
+Three nodes with 16 tokens and one write to each table every 2 s, on an overloaded machine. The CPU time is Cassandra's, over 60 s without points and 100 s with them, in one run:
+
+| Accord tables | Cores a node, without points | With points | A point takes | Highest age | `restorable` |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.12 | 0.13 | 5.1 to 6.6 s | 32.5 s | 4 of 4 |
+| 20 | 0.28 | 0.58 | 5.9 to 13.1 s | 39 s once, when the duration doubled; otherwise 32 s | 5 of 5 |
+
+So a table costs 0.015 core, and 20 are near the 12 s that a point waits. Far more would be in backups only, and reported as stale. No larger ring was measured.
+
+## The test of a disaster
+
+`TableKindsRecoveryIT` met three properties of Cassandra before it could check anything of ours. A node with Accord does not start after `SIGKILL` unless `stop_marker_failure_policy` allows it.
+`nodetool repair --full` of the keyspace then failed 97 times in its step for Accord ("Attempted to compute a route from empty keys or ranges"), and succeeded with `--skip-accord`.
+And in two runs, counters were restored as 2 after one increment. The source's disks had 2 as well, always in the table that the test alters under traffic.
+Reading them from the source at `QUORUM` was not enough: in two of three, only one replica had the second application. The test reads them at `ALL`.
+Since then it has passed twice with one crash, and once with three (`-Dkinds.crashes=3 -Dkinds.seed=2`, 79,625 writes checked). The build runs one crash, for its time.
+
 ## Two managers
 
 On six nodes, two managers took points every 38 to 41 s. Both took one within a second, each saw the other's, and both stood by, again and again. The

@@ -1,11 +1,15 @@
 package io.schemafence.testkit.dataset;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.google.common.util.concurrent.RateLimiter;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -26,6 +30,7 @@ public final class KindWriter {
     private final long seed;
     private final int rowBytes;
     private final boolean reusesCounters;
+    private final Map<Integer, Long> repeatCounts = new ConcurrentHashMap<>();
 
     /** By sequence number. 0 until the write is acknowledged. */
     private long[] acknowledgedMillis = new long[1024];
@@ -66,6 +71,20 @@ public final class KindWriter {
         permits.acquireUninterruptibly(CONCURRENCY);
     }
 
+    /** Makes the check accept the increments that Cassandra has applied twice in the source, as during a schema change. */
+    public void acceptRepeatedIncrements(RowClient source) {
+        if (kind.isCounter() && !reusesCounters) {
+            // Only the leader may have the second application.
+            SimpleStatement query = SimpleStatement.newInstance("SELECT c, v FROM " + kind.getTable())
+                    .setConsistencyLevel(ConsistencyLevel.ALL);
+            source.scanRows(query, row -> {
+                if (row.getLong(1) > 1) {
+                    repeatCounts.put(row.getInt(0), row.getLong(1) - 1);
+                }
+            });
+        }
+    }
+
     public synchronized long countAcknowledged() {
         return Arrays.stream(acknowledgedMillis).filter(millis -> millis > 0).count();
     }
@@ -83,6 +102,7 @@ public final class KindWriter {
                 requiredCounts[getRowIndex(sequence)]++;
             }
         }
+        repeatCounts.forEach((index, count) -> sentCounts[index] += count);
         Differences differences = new Differences();
         compareRows(client, kind.getTable(), requiredCounts, sentCounts, differences);
         if (kind == TableKind.VIEWED) {

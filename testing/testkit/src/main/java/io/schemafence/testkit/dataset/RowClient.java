@@ -130,7 +130,11 @@ public final class RowClient implements AutoCloseable {
     }
 
     void scanRows(String query, Consumer<Row> consumer) {
-        SimpleStatement statement = SimpleStatement.newInstance(query).setPageSize(200);
+        scanRows(SimpleStatement.newInstance(query), consumer);
+    }
+
+    void scanRows(SimpleStatement query, Consumer<Row> consumer) {
+        SimpleStatement statement = query.setPageSize(200);
         do {
             AsyncResultSet page = executeWithRetries(statement).join();
             page.currentPage().forEach(consumer);
