@@ -30,6 +30,7 @@ The exception is a kill in the milliseconds between a compaction's commit and it
 - **A deadlock, by reading.** The journal first recorded the truncation time. Cassandra holds that lock during a flush, and the flush threads would have waited for it.
   Truncations are observed anyway, so only the seal has the time.
 - **A torn record parsed.** protobuf's `parseDelimitedFrom` accepts a message that ends between two fields. A test that cuts the file at every byte found it. The inventory had the same defect.
+- **A restore can have more than the cluster.** `CrashIT` kills all replicas at once, and its restore then had six acknowledged rows that each of them had lost. It now requires the live rows, and no row that was not written.
 - **Cassandra replays purged tombstones.** After `forcecompact` has left a table without files, nothing marks its part of the commit log as flushed. The first test of a write after a purge
   therefore had nothing to hide, until it dropped a table to delete the segments.
 
@@ -48,6 +49,15 @@ The exception is a kill in the milliseconds between a compaction's commit and it
 
 The two tables were the counter table, and the busiest one, to which the workload had added a column while the node was down. So the rule on definitions, and not the one on
 compactions that I had expected, decides the cost under frequent schema changes. The startup watch sees each epoch that the node catches up on, so it could apply the usual rule for schema changes instead.
+The branch `crash-open` does that. It passes `CrashContinuityIT`, and its gain is not measured.
+
+| Campaign | Kills | Rows checked | Differences |
+| --- | --- | --- | --- |
+| `TableKindsCampaignIT` with `kills`: seed 21, `periodic`, 5 rounds | 10 | 10,074 | 0 |
+| The same: seed 22, `batch`, 4 rounds | 4 | 7,252 | 0 |
+| `ContinuityCampaignIT`, seed 5: crash, old-running-disk, replace-plugin, kill-during-start, crash-without-plugin | 7 | 393,482 | 0 |
+
+In the last, only the rollback and the process without the plugin caused gaps.
 
 ## Tests
 

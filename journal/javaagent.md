@@ -30,7 +30,7 @@ Using that leaves every setting alone, so no rule has to restore one. A manual c
 - **A process in between.** Each start flushes system tables with its own segment IDs. The plugin keeps an upper bound of its process's IDs on disk, 1,000 ahead. An ID above
   that and below the current process's is a process without the plugin. The gossip generation looked simpler, but a metadata listener raises it before the plugin can read it.
   Each such period renews an ID that all records carry, so no file has to be deleted in a particular order. A plugin that stops listening, after a failure or for
-  its replacement, deletes one record, so that a restart finds such a period too.
+  its replacement, deletes one record, so that a restart finds such a period too. At first the drain hook outlived a failed start and wrote that record again, which gave a false `files_lost`.
 
 A period without the plugin is the gap `crashed`, not `files_lost`: at one replica the latter would refuse `restore latest` after each such restart.
 
