@@ -6,6 +6,7 @@ import static io.schemafence.acceptance.fault.PurgingTables.NAMES;
 import static io.schemafence.acceptance.fault.PurgingTables.PAIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -194,6 +195,9 @@ class TableKindsCampaignIT {
             needsCleanup = false;
         } else {
             CassandraNode node = Iterables.getLast(cluster.getNodes());
+            // Cassandra fails a decommission if the batchlog has an update of a dropped view. No source view is
+            // compared.
+            cluster.executeOnNode(cluster.getNodes().size(), ConsistencyLevel.ONE, "TRUNCATE system.batches");
             node.runNodetool("decommission", "--force").requireSuccess();
             cluster.getAgent(cluster.getNodes().size()).kill();
             node.kill();
