@@ -147,7 +147,7 @@ final class NodeGroup {
     private void leaveOutNode(NodeDriver driver, String activity) {
         Cluster cluster = context.dependencies.cluster();
         String cause = cluster.hasPendingProbe(driver.getMember())
-                ? "the node has not answered since an earlier backup or recovery point left it out,"
+                ? "the node has not answered since an earlier backup or recovery point left it out"
                 : "the node was still " + activity;
         String reason = cause + " " + slowNodeRule.getLastTimeout().toMillis() + " ms after the others gave coverage";
         slowNodes.put(driver, driver.getLiveness().getFailure().orElse(reason));
