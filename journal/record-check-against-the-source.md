@@ -17,12 +17,14 @@ a wrong counter or transaction, a missing table and an extra column. A lost cell
 
 ## Results
 
-Both runs had 7 minutes of faults, on a machine with a load average of 50 to 230.
+Each run had 7 minutes of faults, on a machine with a load average of 30 to 230.
 
 | Commit | Plugin | Faults | Backups | Restored backups and points | Cells | Wrong | Excused or undecided | Plantings found |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | d61fa697 | Attached on three nodes | 27, with two emptied disks and a kill of all nodes | 47 restorable, 1 incomplete | 49 and 26 | 916,927 | 0 | 0 | 8 of 8 |
 | 0cbf847d | `-javaagent` on all | 30, with a rolled-back disk and three kills of a node | 31 restorable, 2 incomplete | 27 and 15 | 353,241 | 0 | 0 | 5 of 5 |
+| 29c75736 | `-javaagent` on all | 33, with two emptied disks and a kill of all nodes | 54 restorable, 1 incomplete | 41 and 21 | 788,561 | 0 | 4 and 7 | 7 of 7 |
 
 The second run's seed was chosen beforehand so that it has a rollback. The column of excused losses does not count what the first two corrections excuse.
-The checker tests no time bound, and no run had a loss in the source, so only planted errors have exercised the third correction.
+In the third run, 11 restores from after the kill of all nodes each lacked one statement that was acknowledged within 2 s of a crash. For 4 the source provably lacked it too, and for 7 the comparison was undecided.
+It is probably one statement, but the checker does not keep the excused ones. The checker tests no time bound.
