@@ -313,12 +313,20 @@ public final class ObjectAudit {
 
     /** Cleanup can delete a witness too, which costs a listing. */
     private void checkWitnesses(ObjectInventory.Observation observation) {
-        if (LostObjects.findLostKeys(store, List.copyOf(observation.witnesses().keySet()))
-                .isEmpty()) {
+        List<String> keys = List.copyOf(observation.witnesses().keySet());
+        if (!StoreTasks.mapConcurrently(store.getRequestExecutor(), keys, this::isWitnessPresent)
+                .contains(false)) {
             inventory.confirmWitnesses(observation);
         } else {
             inventory.invalidateObjects();
         }
+    }
+
+    /** A pack is too large to read. Any other witness is a manifest, which must be readable too, or has one byte. */
+    private boolean isWitnessPresent(String key) {
+        return NumberedKey.tryParse(key).isPresent()
+                ? LostObjects.exists(store, key)
+                : LostObjects.findLostKeys(store, List.of(key)).isEmpty();
     }
 
     private void writeWitness(String writerPrefix) {

@@ -31,6 +31,8 @@ final class ManifestAuditor {
     private final Cache<ByteString, NodeManifest> writtenManifests =
             CacheBuilder.newBuilder().maximumSize(MAX_MANIFEST_COUNT).build();
 
+    private volatile boolean hasReadRoot;
+
     ManifestAuditor(ObjectStore store, ObjectAudit audit, Executor executor) {
         this.store = store;
         this.audit = audit;
@@ -47,12 +49,22 @@ final class ManifestAuditor {
 
     /** Makes its requests concurrently, so it takes one round unless an object is lost. */
     AuditResponse auditManifest(AuditRequest request) {
-        CompletableFuture<List<String>> lostRoots = CompletableFuture.supplyAsync(
-                () -> LostObjects.findLostKeys(store, List.of(request.getRootKey())), executor);
+        CompletableFuture<Boolean> hasRoot = CompletableFuture.supplyAsync(() -> hasRoot(request), executor);
         return AuditResponse.newBuilder()
                 .setLostObjects(findLostObjects(request))
-                .setLacksRoot(!lostRoots.join().isEmpty())
+                .setLacksRoot(!hasRoot.join())
                 .build();
+    }
+
+    /** A root with embedded manifests is large, so a process reads only its first one, which proves that it has the manager's key. */
+    private boolean hasRoot(AuditRequest request) {
+        if (hasReadRoot && NodeManifests.isEmbedded(request.getManifest())) {
+            return LostObjects.exists(store, request.getRootKey());
+        }
+        boolean isReadable =
+                LostObjects.findLostKeys(store, List.of(request.getRootKey())).isEmpty();
+        hasReadRoot = isReadable;
+        return isReadable;
     }
 
     private UnusableObjects findLostObjects(AuditRequest request) {

@@ -108,7 +108,7 @@ class ObjectAuditTest {
         assertThat(fixture.auditManifest(manifest)).isEmpty();
 
         assertThat(store.listingCount).hasValue(0);
-        assertThat(store.headCount).hasValue(1);
+        assertThat(store.headCount).as("the new pack and the witness").hasValue(2);
     }
 
     @Test

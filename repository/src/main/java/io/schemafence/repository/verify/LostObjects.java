@@ -30,6 +30,21 @@ public final class LostObjects {
                 .toList();
     }
 
+    /**
+     * Returns whether {@code key} or its copy exists, without reading it. An erasure-coded store reads a whole block of 1 MiB for one
+     * byte, so use this where every node of a large cluster asks.
+     */
+    public static boolean exists(ObjectStore store, String key) {
+        try {
+            var unused = MetadataCopies.readWithFallback(
+                    key,
+                    candidate -> store.findSize(candidate).orElseThrow(() -> new ObjectNotFoundException(candidate)));
+            return true;
+        } catch (ObjectNotFoundException e) {
+            return false;
+        }
+    }
+
     private static boolean isLost(ObjectStore store, String key, long offset) {
         try {
             var unused = MetadataCopies.readWithFallback(key, candidate -> store.readRange(candidate, offset, 1));
