@@ -12,6 +12,7 @@ import io.schemafence.testkit.cluster.ClusterSettings;
 import io.schemafence.testkit.cluster.LocalCluster;
 import io.schemafence.testkit.cluster.SubnetReservation;
 import io.schemafence.testkit.dataset.Dataset;
+import io.schemafence.testkit.dataset.Differences;
 import io.schemafence.testkit.dataset.RowChecker;
 import io.schemafence.testkit.dataset.RowClient;
 import io.schemafence.testkit.dataset.RowStream;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
@@ -66,6 +68,7 @@ public final class BenchmarkEnvironment implements AutoCloseable {
     private Supplier<JsonNode> requester;
     private int nextStreamId;
     private boolean targetHasOtherTokens;
+    private Set<String> sourceDifferences = Set.of();
 
     /** Starts no process, so that the caller can first arrange for {@link #close} on Ctrl-C. */
     public BenchmarkEnvironment(BenchmarkSettings settings, Report report) throws IOException {
@@ -273,6 +276,14 @@ public final class BenchmarkEnvironment implements AutoCloseable {
         checkBackup(backupId, acknowledgedRows, dataset.tableCount());
     }
 
+    /** Lets later checks accept the absence of the acknowledged increments that the source lacks too, as after a crash of their leader. */
+    public void recordLostIncrements(List<StreamPrefix> acknowledgedRows) {
+        try (RowClient client = TestNodes.openClient(getSource().getNode(1))) {
+            sourceDifferences = new RowChecker(dataset, acknowledgedRows).listLostIncrements(client);
+        }
+        report.addSample("increments lost in the source", sourceDifferences.size());
+    }
+
     /** Restores and checks only the keyspaces of the first {@code tableCount} tables. */
     public void checkBackup(String backupId, List<StreamPrefix> acknowledgedRows, int tableCount) {
         Stream<String> excludes = IntStream.range(tableCount, dataset.tableCount())
@@ -305,8 +316,13 @@ public final class BenchmarkEnvironment implements AutoCloseable {
             report.addSample(name + " CPU s", getCpuSeconds(target) - startCpuSeconds);
             report.addSample(name + " node CPU s", getMeanCpuSeconds(target.getNodes()) - nodeStartCpuSeconds);
             report.addSample(name + " agent CPU s", getMeanCpuSeconds(target.getAgents()) - agentStartCpuSeconds);
-            report.addSample("checked rows", (double)
-                    new RowChecker(dataset, acknowledgedRows).checkTables(client, index -> index < tableCount));
+            Differences differences = new Differences(sourceDifferences);
+            report.addSample("checked rows", (double) new RowChecker(dataset, acknowledgedRows, differences)
+                    .checkTables(client, index -> index < tableCount));
+            if (!sourceDifferences.isEmpty()) {
+                report.addSample(
+                        "increments lost in source and restore", (double) differences.countSourceDifferences());
+            }
         });
     }
 

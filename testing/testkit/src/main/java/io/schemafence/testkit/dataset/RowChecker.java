@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +43,15 @@ public final class RowChecker {
             Counters.checkCounters(Counters.readCounters(client), prefixes, differences);
         }
         return checkTablesExceptCounters(client, filter);
+    }
+
+    /** Returns the differences that name an absent increment. The cluster may have later writes than the prefixes. */
+    public Set<String> listLostIncrements(RowClient client) {
+        Differences found = new Differences();
+        Counters.checkCounters(Counters.readCounters(client), prefixes, found);
+        return found.listDifferences().stream()
+                .filter(difference -> difference.contains("lacks the acknowledged increment"))
+                .collect(Collectors.toSet());
     }
 
     /** Like {@link #checkTables}, for the restore of a recovery point. */

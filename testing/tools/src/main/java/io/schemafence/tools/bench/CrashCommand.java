@@ -72,8 +72,9 @@ final class CrashCommand extends ScenarioCommand {
                 hostId.equals(victimId) ? "crashed node uploaded percent" : "peer uploaded percent",
                 100.0 * (bytes - initialBytes.getOrDefault(hostId, 0L)) / nodeBytes));
         report.addSample("node MB", nodeBytes / 1e6);
-        source.close();
         Traffic.ObservedBackup last = results.get(results.size() - 1).observed();
+        environment.recordLostIncrements(last.expectedRows());
+        source.close();
         environment.checkBackup(last.id(), last.expectedRows());
         Map<String, Double> maxima = report.summarizeFigures("").stream()
                 .collect(Collectors.toMap(Report.Summary::figure, Report.Summary::maximum));
